@@ -13,6 +13,7 @@
     <module>froe-protocol</module>
     <module>froe-rpc-client</module>
     <module>froe-rpc-server</module>
+    <module>froe-log-service</module>
     <module>froe-simulation</module>
     <module>froe-client</module>
     <module>froe-compression</module>
@@ -99,6 +100,11 @@
       <dependency>
         <groupId>io.froe</groupId>
         <artifactId>froe-rpc-server</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.froe</groupId>
+        <artifactId>froe-log-service</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -12,6 +12,10 @@
   <dependencies>
     <dependency>
       <groupId>io.froe</groupId>
+      <artifactId>froe-log-service</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.froe</groupId>
       <artifactId>froe-protocol</artifactId>
     </dependency>
     <dependency>

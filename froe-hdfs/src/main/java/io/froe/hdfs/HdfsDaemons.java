@@ -11,8 +11,10 @@ import io.froe.hdfs.client.StockDaemonDetector;
 import io.froe.hdfs.config.HdfsDaemonSettings;
 import io.froe.hdfs.datanode.DataDirectories;
 import io.froe.hdfs.datanode.DataNodeExtensionService;
+import io.froe.hdfs.datanode.DataNodeServiceHost;
 import io.froe.hdfs.datanode.DiskRollbackGuard;
 import io.froe.hdfs.datanode.GuardedDatasetFactory;
+import io.froe.hdfs.datanode.ReplicaLossCheck;
 import io.froe.hdfs.datanode.SmallBlockVolumePolicy;
 import io.froe.hdfs.failover.EpochMonitor;
 import io.froe.hdfs.failover.FailoverController;
@@ -265,9 +267,7 @@ public final class HdfsDaemons {
     setDefault("dfs.datanode.address", formatAddress(0));
     setDefault("dfs.datanode.http.address", formatAddress(RuntimeSettings.HTTP_PORT_OFFSET));
     setDefault("dfs.datanode.ipc.address", formatAddress(2));
-    setDefault(
-        "dfs.datanode.http.internal-proxy.port",
-        Integer.toString(settings.get(RuntimeSettings.NODE_PORT) + 3));
+
     Files.createDirectories(directory);
     DefaultMetricsSystem.initialize("DataNode");
     // A DataNode that finds no NameNode sleeps for 5 s before its next attempt.
@@ -278,10 +278,16 @@ public final class HdfsDaemons {
         settings, blockDirectories.paths(), DataDirectories.resolveAddress(configuration));
     new MetadataSyncer(blockDirectories.paths()).startSyncing();
     DataNode dataNode = DataNode.instantiateDataNode(new String[0], configuration);
-    if (FsDatasetSpi.Factory.getFactory(configuration) instanceof GuardedDatasetFactory) {
-      DataNodeExtensionService.registerService(dataNode, blockDirectories, getNodeUsers());
+    ReplicaLossCheck lossCheck = new ReplicaLossCheck(dataNode, blockDirectories);
+    boolean isGuarded =
+        FsDatasetSpi.Factory.getFactory(configuration) instanceof GuardedDatasetFactory;
+    if (isGuarded) {
+      DataNodeExtensionService.registerService(dataNode, lossCheck, getNodeUsers());
     }
     dataNode.runDatanodeDaemon();
+    if (isGuarded) {
+      DataNodeServiceHost.startService(settings, dataNode, lossCheck);
+    }
     while (dataNode.isDatanodeUp()) {
       Thread.sleep(LIVENESS_INTERVAL_MILLIS);
     }

@@ -29,6 +29,30 @@ public final class LogSettings {
           "0",
           "Minimum time between the starts of two syncs. It trades write latency for DataNode CPU.");
 
+  public static final Setting<Duration> BUSY_SYNC_INTERVAL =
+      Setting.defineDuration(
+          "log.busy-sync-interval",
+          "1ms",
+          "Time between the starts of two syncs of a segment while writes arrive concurrently. A lone writer never waits for it.");
+
+  /**
+   * Segments make a sync several times faster and cheaper. They are off by default until they have
+   * passed an independent check under faults. Turn them on to test or measure them. See {@code
+   * journal/decisions/log-service.md}.
+   */
+  public static final Setting<Boolean> USE_SEGMENTS =
+      Setting.defineBoolean(
+          "log.use-segments",
+          false,
+          "Whether logs are written to the DataNodes' log service instead of HDFS files, once the cluster version is finalized.");
+
+  public static final Setting<Integer> SEGMENT_REPLICAS =
+      Setting.defineInteger(
+          "log.segment-replicas",
+          4,
+          3,
+          "Replicas of a new segment, as far as healthy DataNodes exist. Three acknowledge each sync, so with 4 no single slow node delays a write.");
+
   /**
    * Zstandard stores 15% less than LZ4. It is off by default because a recovery decodes it at half
    * the speed, about 1.4 CPU seconds more for a full backlog. Use it where the disks limit the

@@ -34,15 +34,16 @@ public final class LogFixture implements AutoCloseable {
   public final SimulatedProcess writerProcess;
   public final List<ByteBuffer> appendedRecords = new ArrayList<>();
   public final List<Exception> fenceReports = new ArrayList<>();
-  public Settings settings = Settings.DEFAULTS.withValue(LogSettings.BATCH_SIZE, "2KB");
+  public Settings settings;
   public LogWriter writer;
   public int acknowledgedCount;
 
-  public LogFixture(long seed) {
-    this(seed, 6);
+  public LogFixture(LogKind kind, long seed) {
+    this(kind, seed, 6);
   }
 
-  public LogFixture(long seed, int nodeCount) {
+  public LogFixture(LogKind kind, long seed, int nodeCount) {
+    settings = kind.applyTo(Settings.DEFAULTS).withValue(LogSettings.BATCH_SIZE, "2KB");
     simulation = new Simulation(seed);
     hdfs = new SimulatedHdfs(simulation, nodeCount, 3);
     directStore = hdfs.connectDirectly();

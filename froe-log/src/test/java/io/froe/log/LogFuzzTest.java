@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.froe.log.format.Chunks;
 import io.froe.log.read.LogReader;
+import io.froe.logservice.ChunkChecksums;
 import io.froe.protocol.LogExtent;
 import io.froe.runtime.filestore.WritableFile;
 import io.froe.simulation.Fuzzer;
@@ -22,7 +23,7 @@ class LogFuzzTest {
   @ParameterizedTest
   @EnumSource
   void readsOrRejectsMutatedChunks(LogCodec codec) throws IOException {
-    try (LogFixture log = new LogFixture(1)) {
+    try (LogFixture log = new LogFixture(LogKind.HDFS_FILES, 1)) {
       log.setValue(LogSettings.CODEC, codec.name().toLowerCase(Locale.ROOT));
       log.startWriter();
       log.writeRecords(30, 100);
@@ -53,7 +54,8 @@ class LogFuzzTest {
     mutated.put(
         start, Fuzzer.mutateBytes(Arrays.copyOfRange(file, start, start + Chunks.LENGTH), random));
     if (random.nextInt(16) > 0) {
-      mutated.putInt(start, Chunks.computeChecksum(new CRC32C(), mutated.array(), start, start));
+      mutated.putInt(
+          start, ChunkChecksums.computeChecksum(new CRC32C(), mutated.array(), start, start));
     }
     return mutated.array();
   }

@@ -12,14 +12,24 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Seals a crashed, paused or running writer under random faults. The properties {@code log.seeds},
  * {@code log.first-seed} and {@code log.trace} extend or reproduce a run.
  */
+@ParameterizedClass
+@EnumSource(LogKind.class)
 class RandomFaultLogTest {
+  private final LogKind kind;
+
+  RandomFaultLogTest(LogKind kind) {
+    this.kind = kind;
+  }
+
   static LongStream createSeeds() {
     return LongStream.iterate(Long.getLong("log.first-seed", 0), seed -> seed + 1)
         .limit(Long.getLong("log.seeds", 80));
@@ -28,7 +38,7 @@ class RandomFaultLogTest {
   @ParameterizedTest
   @MethodSource("createSeeds")
   void recoversEveryAcknowledgedRecordOnce(long seed) throws IOException {
-    try (LogFixture log = new LogFixture(seed, 4 + (int) (seed % 3))) {
+    try (LogFixture log = new LogFixture(kind, seed, 4 + (int) (seed % 3))) {
       SplittableRandom random = log.simulation.getRandom();
       log.setValue(LogSettings.FILE_SIZE, log.simulation.drawLogUniform(500, 100_000) + "B");
       log.setValue(LogSettings.BATCH_SIZE, log.simulation.drawLogUniform(10, 5000) + "B");

@@ -60,15 +60,8 @@ final class FileCalls {
         return effect.apply();
       }
     }
-    process.enterBlockingCall();
-    hdfs.countOperation(operation);
-    waitAtBreakpoint(process, operation, path);
-    FileFault fault = hdfs.chooseFault(process, operation, path);
+    FileFault fault = chooseFault(process, operation, path);
     Scheduler.Task task = process.enterBlockingCall();
-    process.throwIfCrashed();
-    if (operation != FileOperation.EXISTS || fault != null) {
-      simulation.writeTrace(() -> operation + " " + path + (fault == null ? "" : " " + fault));
-    }
     CompletableFuture<T> response = new CompletableFuture<>();
     if (!hdfs.isHostReachable(process.getHost())) {
       failLater(response, SimulatedHdfs.SOCKET_TIMEOUT_NANOS, "timeout", operation, path);
@@ -77,6 +70,29 @@ final class FileCalls {
     }
     process.waitForFuture(task, response);
     return Failures.joinFuture(response);
+  }
+
+  /** Blocks for the breakpoints and the delay of a call that travels on another connection. */
+  @Nullable FileFault awaitDispatch(FileOperation operation, String path) {
+    FileFault fault = process == null ? null : chooseFault(process, operation, path);
+    if (fault == FileFault.SLOW) {
+      waitNanos(simulation.drawLogUniform(1_000_000, MAX_FAULT_DELAY_NANOS));
+    }
+    return fault;
+  }
+
+  private @Nullable FileFault chooseFault(
+      SimulatedProcess caller, FileOperation operation, String path) {
+    caller.enterBlockingCall();
+    hdfs.countOperation(operation);
+    waitAtBreakpoint(caller, operation, path);
+    FileFault fault = hdfs.chooseFault(caller, operation, path);
+    caller.enterBlockingCall();
+    caller.throwIfCrashed();
+    if (operation != FileOperation.EXISTS || fault != null) {
+      simulation.writeTrace(() -> operation + " " + path + (fault == null ? "" : " " + fault));
+    }
+    return fault;
   }
 
   private <T> void sendRequest(

@@ -11,6 +11,7 @@ public enum FileOperation {
   DELETE,
   IS_CLOSED,
   GET_REPLICAS,
+  SEGMENT_METADATA,
   FENCE_REPLICA,
   SYNC,
   CLOSE,

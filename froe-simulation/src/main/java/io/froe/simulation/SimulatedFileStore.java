@@ -78,7 +78,7 @@ final class SimulatedFileStore implements FileStore {
    * Avoids reported slow disks, suspects, unhealthy nodes and then {@code avoidedNodes}, as far as
    * three others remain.
    */
-  private Set<String> addUnhealthyNodes(Set<String> avoidedNodes) {
+  Set<String> addUnhealthyNodes(Set<String> avoidedNodes) {
     List<String> slowNodes =
         hdfs.getNodes().stream()
             .filter(StorageNode::reportsSlowDisk)
@@ -94,6 +94,13 @@ final class SimulatedFileStore implements FileStore {
         .distinct()
         .limit(Math.max(0, nodes.size() - REPLICA_COUNT))
         .collect(Collectors.toSet());
+  }
+
+  /** Returns whether a new file uses {@code node} only for want of three others. */
+  boolean isDegraded(StorageNode node, Set<String> avoidedNodes) {
+    return node.reportsSlowDisk()
+        || unhealthyNodes.contains(node.getHost())
+        || (avoidedNodes.size() < REPLICA_COUNT && avoidedNodes.contains(node.getHost()));
   }
 
   private List<String> listResponsiveNodes() {

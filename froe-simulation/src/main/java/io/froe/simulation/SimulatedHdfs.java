@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -41,6 +42,8 @@ public final class SimulatedHdfs {
   final Simulation simulation;
   final Namespace namespace = new Namespace();
   final List<FileBreakpoint> breakpoints = new ArrayList<>();
+  final SimulatedSegments segments = new SimulatedSegments(this);
+  private final SimulatedProcess directClient;
   private final List<StorageNode> nodes = new ArrayList<>();
   private final List<FaultInjector> injectors = new CopyOnWriteArrayList<>();
   private final Set<String> unreachableHosts = new HashSet<>();
@@ -60,6 +63,8 @@ public final class SimulatedHdfs {
   /** Creates DataNodes on the hosts {@code datanode-0} upwards, in racks by index modulo. */
   public SimulatedHdfs(Simulation simulation, int nodeCount, int rackCount) {
     this.simulation = simulation;
+    directClient =
+        simulation.createProcess("direct-client", "direct-client", new SplittableRandom(0));
     for (int index = 0; index < nodeCount; index++) {
       nodes.add(new StorageNode(this, "datanode-" + index, index % rackCount));
     }
@@ -72,12 +77,15 @@ public final class SimulatedHdfs {
 
   /** Returns the client of {@code process}. */
   public FileStore connect(SimulatedProcess process) {
-    return new SimulatedFileStore(this, new FileCalls(this, process));
+    return createStore(process, new FileCalls(this, process));
   }
 
-  /** Returns a client whose calls complete at once and are exempt from injected faults. */
+  /**
+   * Returns a client whose calls complete at once and are exempt from injected faults. Only those
+   * to the replicas of segments run the simulation.
+   */
   public FileStore connectDirectly() {
-    return new SimulatedFileStore(this, new FileCalls(this, null));
+    return createStore(directClient, new FileCalls(this, null));
   }
 
   /** Returns a task that restores the current paths. Files keep any bytes appended meanwhile. */
@@ -104,12 +112,16 @@ public final class SimulatedHdfs {
 
   /** Returns the nodes that hold a replica of the file, whether or not they run. */
   public List<StorageNode> getReplicaNodes(String path) throws IOException {
-    return namespace.getFile(path).replicas.stream().map(replica -> replica.node).toList();
+    SimulatedSegment segment = findSegment(path);
+    return segment != null
+        ? segment.listReplicaNodes()
+        : namespace.getFile(path).replicas.stream().map(replica -> replica.node).toList();
   }
 
   /** Returns the bytes of a closed file, or all bytes written to an open one. */
   public byte[] getFileBytes(String path) throws IOException {
-    StoredFile file = namespace.getFile(path);
+    SimulatedSegment segment = findSegment(path);
+    StoredFile file = segment != null ? segment.content : namespace.getFile(path);
     return Arrays.copyOf(file.bytes, file.isClosed ? file.reportedLength : file.writtenLength);
   }
 
@@ -120,8 +132,14 @@ public final class SimulatedHdfs {
    */
   public void corruptReplica(String path, int replicaIndex, int offset, boolean isSilent)
       throws IOException {
+    StorageNode node = getReplicaNodes(path).get(replicaIndex);
+    simulation.writeTrace(() -> "corrupt " + path + " at " + offset + " on " + node);
+    SimulatedSegment segment = findSegment(path);
+    if (segment != null) {
+      segment.corruptReplica(node, offset);
+      return;
+    }
     Replica replica = namespace.getFile(path).replicas.get(replicaIndex);
-    simulation.writeTrace(() -> "corrupt " + path + " at " + offset + " on " + replica.node);
     replica.corruptOffset = offset;
     replica.isCorruptionSilent = isSilent;
   }
@@ -131,14 +149,18 @@ public final class SimulatedHdfs {
    * after a rollback of its disk that the disk counter misses. The noted length stays.
    */
   public void truncateReplica(String path, int replicaIndex, int length) throws IOException {
-    Replica replica = namespace.getFile(path).replicas.get(replicaIndex);
-    simulation.writeTrace(() -> "truncate " + path + " to " + length + " on " + replica.node);
-    replica.node.kill();
-    if (replica.state != Replica.State.FINALIZED) {
+    StorageNode node = getReplicaNodes(path).get(replicaIndex);
+    simulation.writeTrace(() -> "truncate " + path + " to " + length + " on " + node);
+    node.kill();
+    SimulatedSegment segment = findSegment(path);
+    Replica replica = namespace.getFile(path).findReplica(node);
+    if (segment != null) {
+      segment.rollBackReplica(node, length);
+    } else if (replica != null && replica.state != Replica.State.FINALIZED) {
       replica.truncateTo(length);
       replica.recordedLength = replica.syncedLength;
     }
-    replica.node.restart();
+    node.restart();
   }
 
   /**
@@ -146,12 +168,16 @@ public final class SimulatedHdfs {
    * block file. The noted and the recorded length stay.
    */
   public void truncateBlockFile(String path, int replicaIndex, int length) throws IOException {
-    Replica replica = namespace.getFile(path).replicas.get(replicaIndex);
-    simulation.writeTrace(
-        () -> "truncate the block of " + path + " to " + length + " on " + replica.node);
-    replica.node.kill();
-    replica.truncateTo(length);
-    replica.node.restart();
+    StorageNode node = getReplicaNodes(path).get(replicaIndex);
+    simulation.writeTrace(() -> "truncate the block of " + path + " to " + length + " on " + node);
+    node.kill();
+    SimulatedSegment segment = findSegment(path);
+    if (segment != null) {
+      segment.truncateReplica(node, length);
+    } else {
+      namespace.getFile(path).replicas.get(replicaIndex).truncateTo(length);
+    }
+    node.restart();
   }
 
   /**
@@ -160,7 +186,10 @@ public final class SimulatedHdfs {
    */
   public void finalizeReplicas(String path) throws IOException {
     StoredFile file = namespace.getFile(path);
-    if (file.replicas.stream()
+    SimulatedSegment segment = findSegment(path);
+    if (segment != null) {
+      segment.finalizeReplicas();
+    } else if (file.replicas.stream()
             .filter(replica -> !replica.isFenced && replica.syncedLength == file.writtenLength)
             .count()
         == REPLICA_COUNT) {
@@ -173,6 +202,10 @@ public final class SimulatedHdfs {
   /** Counts the usable replicas outside {@code excludedNodes} that hold all acknowledged bytes. */
   public int countIntactReplicas(String path, Set<StorageNode> excludedNodes) throws IOException {
     StoredFile file = namespace.getFile(path);
+    SimulatedSegment segment = findSegment(path);
+    if (segment != null) {
+      return segment.countIntactReplicas(excludedNodes);
+    }
     return file.reportedLength == 0
         ? REPLICA_COUNT
         : (int)
@@ -293,17 +326,42 @@ public final class SimulatedHdfs {
     namespace.filesByPath.values().forEach(action);
   }
 
+  StorageNode getNode(String host) {
+    return nodes.stream().filter(node -> node.getHost().equals(host)).findFirst().orElseThrow();
+  }
+
+  /** Returns null unless the file is the marker of a published segment. */
+  @Nullable SimulatedSegment findSegment(String path) throws IOException {
+    StoredFile file = namespace.getFile(path);
+    return file.reportedLength == 0 ? null : file.segment;
+  }
+
   void allocatePipeline(StoredFile file, Set<String> avoidedNodes) {
-    placeReplicas(
-        file,
-        avoidedNodes,
-        node -> node.isResponsive() || (node.isPaused() && isPauseUndetected(node)));
+    placeReplicas(file, avoidedNodes, this::isChosenByClients, REPLICA_COUNT);
     file.pipeline = file.replicas.stream().map(replica -> replica.node).toList();
+  }
+
+  /** Returns all nodes that a new file could use, in the order of their choice. */
+  List<StorageNode> rankNodes(Set<String> avoidedNodes) {
+    StoredFile file = new StoredFile(false);
+    placeReplicas(file, avoidedNodes, this::isChosenByClients, nodes.size());
+    return file.replicas.stream().map(replica -> replica.node).toList();
+  }
+
+  private FileStore createStore(SimulatedProcess process, FileCalls calls) {
+    return new SimulatedSegmentStore(this, process, calls, new SimulatedFileStore(this, calls));
+  }
+
+  private boolean isChosenByClients(StorageNode node) {
+    return node.isResponsive() || (node.isPaused() && isPauseUndetected(node));
   }
 
   /** Adds replicas in distinct racks where possible, and on avoided nodes only if it must. */
   private void placeReplicas(
-      StoredFile file, Set<String> avoidedNodes, Predicate<StorageNode> isEligible) {
+      StoredFile file,
+      Set<String> avoidedNodes,
+      Predicate<StorageNode> isEligible,
+      int replicaCount) {
     List<StorageNode> candidates = new ArrayList<>();
     for (StorageNode node : nodes) {
       if (isEligible.test(node) && file.findReplica(node) == null) {
@@ -313,7 +371,7 @@ public final class SimulatedHdfs {
     Comparator<StorageNode> preference =
         Comparator.<StorageNode, Boolean>comparing(node -> avoidedNodes.contains(node.getHost()))
             .thenComparing(node -> hasReplicaInRack(file, node.getRackIndex()));
-    while (file.replicas.size() < REPLICA_COUNT && !candidates.isEmpty()) {
+    while (file.replicas.size() < replicaCount && !candidates.isEmpty()) {
       candidates.sort(preference);
       file.replicas.add(new Replica(candidates.remove(0)));
     }
@@ -341,7 +399,7 @@ public final class SimulatedHdfs {
     }
     file.replicas.removeIf(replica -> replica.length < file.reportedLength);
     int oldCount = file.replicas.size();
-    placeReplicas(file, Set.of(), StorageNode::canSync);
+    placeReplicas(file, Set.of(), StorageNode::canSync, REPLICA_COUNT);
     for (Replica replica : file.replicas.subList(oldCount, file.replicas.size())) {
       replica.syncBytes(file.reportedLength);
       replica.finalizeAt(file.reportedLength);

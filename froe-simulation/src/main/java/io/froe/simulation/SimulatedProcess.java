@@ -46,13 +46,13 @@ public final class SimulatedProcess implements Environment {
   private @Nullable String haltReason;
   private @Nullable Throwable haltCause;
 
-  SimulatedProcess(Simulation simulation, String name, String host) {
+  SimulatedProcess(Simulation simulation, String name, String host, SplittableRandom random) {
     this.simulation = simulation;
     this.scheduler = simulation.scheduler;
     this.name = name;
     this.host = host;
     clusterVersion.acceptNumber(ClusterVersion.NEWEST);
-    random = simulation.getRandom().split();
+    this.random = random;
     monotonicOriginNanos = random.nextLong(-(1L << 50), 1L << 50);
   }
 

@@ -89,7 +89,11 @@ public final class Simulation implements AutoCloseable {
   }
 
   public SimulatedProcess createProcess(String name, String host) {
-    SimulatedProcess process = new SimulatedProcess(this, name, host);
+    return createProcess(name, host, random.split());
+  }
+
+  SimulatedProcess createProcess(String name, String host, SplittableRandom processRandom) {
+    SimulatedProcess process = new SimulatedProcess(this, name, host, processRandom);
     processes.add(process);
     return process;
   }

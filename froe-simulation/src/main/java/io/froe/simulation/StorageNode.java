@@ -8,6 +8,8 @@ public final class StorageNode {
 
   private static final long RESPONSE_TIMEOUT_NANOS = Duration.ofMillis(150).toNanos();
 
+  final SimulatedLogService logService;
+
   private final SimulatedHdfs hdfs;
   private final String host;
   private final int rackIndex;
@@ -23,6 +25,7 @@ public final class StorageNode {
     this.hdfs = hdfs;
     this.host = host;
     this.rackIndex = rackIndex;
+    logService = new SimulatedLogService(hdfs, this);
   }
 
   /** Returns the name that pipelines and replica lists use. */
@@ -38,12 +41,17 @@ public final class StorageNode {
     return isRunning && !isPaused;
   }
 
+  public SimulatedSegmentDisk getSegmentDisk() {
+    return logService.getDisk();
+  }
+
   /** Ends the process: its pipelines break at once, and its disk is intact. */
   public void kill() {
     markFailed("kill");
     isRunning = false;
     isPaused = false;
     hdfs.forEachFile(file -> file.interruptReplica(this));
+    logService.updateProcess();
   }
 
   /** Kills the node, and drops its noted lengths and all that it has not fsynced. */
@@ -51,6 +59,7 @@ public final class StorageNode {
     markFailed("cut the power of");
     kill();
     hdfs.forEachFile(file -> file.dropUnsyncedState(this));
+    logService.cutPower();
   }
 
   /** Kills the node and empties its disk. */
@@ -58,6 +67,7 @@ public final class StorageNode {
     markFailed("destroy the disk of");
     kill();
     hdfs.forEachFile(file -> file.deleteReplica(this));
+    logService.replaceDisk();
     hdfs.scheduleReplication();
   }
 
@@ -65,6 +75,7 @@ public final class StorageNode {
   public void pause() {
     markFailed("pause");
     isPaused = isRunning;
+    logService.updateProcess();
   }
 
   /** Starts a killed node, or resumes a paused one. */
@@ -73,6 +84,7 @@ public final class StorageNode {
     isRunning = true;
     isPaused = false;
     scheduleBlockReport();
+    logService.updateProcess();
     hdfs.scheduleReplication();
   }
 

@@ -38,6 +38,9 @@ final class StoredFile {
 
   boolean isPipelineBroken;
 
+  /** Set if this file is a marker. */
+  @Nullable SimulatedSegment segment;
+
   StoredFile(boolean isDirectory) {
     this.isDirectory = isDirectory;
   }

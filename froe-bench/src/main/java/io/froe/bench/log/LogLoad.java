@@ -7,6 +7,7 @@ import io.froe.log.read.LogReader;
 import io.froe.log.seal.LogSealer;
 import io.froe.log.write.LogWriter;
 import io.froe.protocol.SealedLog;
+import io.froe.runtime.ClusterVersion;
 import io.froe.runtime.Settings;
 import io.froe.runtime.SystemEnvironment;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -38,6 +39,8 @@ final class LogLoad {
     store = HdfsFileStore.connect(settings);
     store.createDirectories(directory);
     writerEnvironment = SystemEnvironment.createForProcess(meters);
+    // No member of the cluster reads this log.
+    writerEnvironment.getClusterVersion().acceptNumber(ClusterVersion.NEWEST);
     writer = LogWriter.create(writerEnvironment, store, settings, directory, failure -> {});
   }
 

@@ -6,9 +6,11 @@ import io.froe.coordinator.catalog.CatalogServer;
 import io.froe.coordinator.durability.ScanCycle.Deficit;
 import io.froe.coordinator.store.CatalogLog;
 import io.froe.coordinator.store.MirrorDirectory;
+import io.froe.log.copy.PrefixCopier;
 import io.froe.runtime.Environment;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.LogReplica;
+import io.froe.runtime.filestore.Quorum;
 import io.froe.runtime.filestore.ReplicaCount;
 import io.froe.runtime.filestore.StorePaths;
 import java.io.IOException;
@@ -26,7 +28,9 @@ import org.slf4j.LoggerFactory;
  * Repairs the lasting deficits of logs whose writer is alive. Each repair is safe at any time.
  *
  * <p>An open file is fenced, so that its writer leaves and copies it. A file that is down to one
- * replica or none is replaced from its writer's memory, by a flush or by a catalog snapshot.
+ * replica or none is replaced from its writer's memory, by a flush or by a catalog snapshot. A
+ * closed segment of any log is replaced by a copy at once, because nothing else restores its
+ * replicas.
  *
  * <p>Confined to the event loop.
  */
@@ -40,14 +44,17 @@ final class LogRepairer {
   private static final int MAX_FLUSHING_SERVER_COUNT = 4;
 
   private static final int MAX_FENCED_FILE_COUNT = 32;
+  private static final int MAX_COPIED_FILE_COUNT = 256;
 
   private final Environment environment;
   private final FileStore fileStore;
   private final CatalogLog log;
   private final Executor executor;
+  private final PrefixCopier copier;
   private final Function<CatalogServer, CompletableFuture<Void>> flusher;
   private final Set<Long> flushingIncarnations = new HashSet<>();
   private final Set<String> fencingPaths = new HashSet<>();
+  private final Set<String> copyingPaths = new HashSet<>();
 
   LogRepairer(
       Environment environment,
@@ -60,12 +67,14 @@ final class LogRepairer {
     this.log = log;
     this.executor = executor;
     this.flusher = flusher;
+    copier = new PrefixCopier(environment, fileStore);
   }
 
   void repairDeficits(List<Deficit> deficits) {
     ListMultimap<String, ReplicaCount> countsByDirectory =
         MultimapBuilder.treeKeys().arrayListValues().build();
     for (Deficit deficit : deficits) {
+      replaceClosedSegment(deficit.count());
       if (deficit.getAge().compareTo(REPAIR_DELAY) >= 0) {
         countsByDirectory.put(LogFileScan.getParent(deficit.count().path()), deficit.count());
       }
@@ -97,6 +106,25 @@ final class LogRepairer {
     return count.usableCount() <= 1;
   }
 
+  private void replaceClosedSegment(ReplicaCount count) {
+    String path = count.path();
+    if (count.isClosed() && copyingPaths.size() < MAX_COPIED_FILE_COUNT && copyingPaths.add(path)) {
+      copier
+          .replaceSegment(path)
+          .whenCompleteAsync(
+              (unused, failure) -> {
+                copyingPaths.remove(path);
+                if (failure != null) {
+                  logger.warn(
+                      "Cannot copy logFile={}; the next scan retries: {}",
+                      path,
+                      failure.toString());
+                }
+              },
+              log.getLoop());
+    }
+  }
+
   private void flushServer(CatalogServer server) {
     long incarnation = server.getIncarnation();
     if (flushingIncarnations.size() >= MAX_FLUSHING_SERVER_COUNT
@@ -117,19 +145,23 @@ final class LogRepairer {
       if (!count.isClosed()
           && fencingPaths.size() < MAX_FENCED_FILE_COUNT
           && fencingPaths.add(path)) {
-        Environment.submitTask(executor, () -> fenceAnyReplica(path))
+        Environment.submitTask(executor, () -> fenceFile(path))
             .whenCompleteAsync((unused, failure) -> fencingPaths.remove(path), log.getLoop());
       }
     }
   }
 
-  private boolean fenceAnyReplica(String path) throws IOException {
-    for (LogReplica replica : fileStore.listLogReplicas(path)) {
+  private boolean fenceFile(String path) throws IOException {
+    List<LogReplica> replicas = fileStore.listLogReplicas(path);
+    int missingCount = Quorum.getQuorumOf(replicas).getFenceCount();
+    for (LogReplica replica : replicas) {
       try {
         replica.fenceReplica();
-        environment.reachProbe("durability.file-fenced");
-        logger.warn("Fenced logFile={}, so that its writer copies it to three nodes", path);
-        return true;
+        if (--missingCount == 0) {
+          environment.reachProbe("durability.file-fenced");
+          logger.warn("Fenced logFile={}, so that its writer copies it to three nodes", path);
+          return true;
+        }
       } catch (IOException e) {
         logger.debug("Cannot fence logFile={} on node={}", path, replica.getNodeName(), e);
       }

@@ -6,6 +6,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Sets;
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.BoolValue;
+import io.froe.logservice.ReplicaReports;
 import io.froe.protocol.DiskStatus;
 import io.froe.protocol.ReplicaId;
 import io.froe.protocol.ReplicaLengths;
@@ -19,7 +20,6 @@ import java.io.InterruptedIOException;
 import java.net.ConnectException;
 import java.net.SocketException;
 import java.time.Duration;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import org.apache.hadoop.conf.Configuration;
@@ -144,25 +144,14 @@ public final class DataNodeClient implements Closeable {
       throws IOException {
     try {
       ReplicaLengths lengths = ReplicaLengths.parseFrom(callExtension(node, call));
-      return new ReplicaReport(
-          lengths.getReadableLength(),
-          decodeSyncedLength(lengths.hasNotedLength(), lengths.getNotedLength(), block),
-          decodeSyncedLength(lengths.hasRecordedLength(), lengths.getRecordedLength(), block),
-          lengths.getIsTrusted());
+      // Every node has acknowledged the length that the NameNode knows.
+      return ReplicaReports.decodeLengths(lengths, block.getBlockSize());
     } catch (RemoteException e) {
       if (e.getClassName().equals(ReplicaNotFoundException.class.getName())) {
         throw new ReplicaLostException(node.getXferAddr());
       }
       throw e;
     }
-  }
-
-  /** Every node has acknowledged the length that the NameNode knows. */
-  private static OptionalLong decodeSyncedLength(
-      boolean isPresent, long length, LocatedBlock block) {
-    return isPresent
-        ? OptionalLong.of(Math.max(length, block.getBlockSize()))
-        : OptionalLong.empty();
   }
 
   private byte[] callExtension(DatanodeInfo node, ExtensionCall call) throws IOException {

@@ -31,11 +31,8 @@ final class HdfsWritableFile implements WritableFile {
   private final long blockSize;
   private final long maxLength;
   private final Executor backgroundExecutor;
-  private final DataNodeProber prober;
+  private final PipelineWatch watch;
   private final StockDaemonDetector stockDaemonDetector;
-
-  /** No better nodes were available, so another file would have this level too. */
-  private final int initialDegradationLevel;
 
   private long length;
   private long syncedLength;
@@ -58,11 +55,10 @@ final class HdfsWritableFile implements WritableFile {
     pipeline = chosenNodes.toArray(DatanodeInfo[]::new);
     this.blockSize = blockSize;
     this.maxLength = maxLength;
-    this.prober = prober;
+
     this.stockDaemonDetector = stockDaemonDetector;
     this.backgroundExecutor = backgroundExecutor;
-    initialDegradationLevel =
-        chosenNodes.stream().mapToInt(prober::getDegradationLevel).max().orElse(0);
+    watch = new PipelineWatch(prober, chosenNodes);
   }
 
   @Override
@@ -135,13 +131,11 @@ final class HdfsWritableFile implements WritableFile {
 
   @Override
   public boolean hasUnresponsiveNode() {
-    List<DatanodeInfo> nodes = getLastPipeline();
-    return !prober.findSilentNodes(nodes).isEmpty()
-        || nodes.stream().anyMatch(this::hasBecomeDegraded);
+    return watch.hasUnresponsiveNode(getLastPipeline());
   }
 
   boolean hasBecomeDegraded(DatanodeInfo node) {
-    return prober.getDegradationLevel(node) > initialDegradationLevel;
+    return watch.hasBecomeDegraded(node);
   }
 
   /** Returns the last pipeline that was seen; before the first, the chosen nodes. Thread-safe. */

@@ -1,5 +1,8 @@
 package io.froe.hdfs.client;
 
+import static com.google.common.collect.ImmutableMultiset.toImmutableMultiset;
+
+import com.google.common.collect.Multiset;
 import io.froe.runtime.filestore.FileStore;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,11 +23,16 @@ record PlacementPreference(
     String writerHost, String writerRack, Set<String> avoidedNodes, boolean prefersLocal) {
 
   /**
-   * Returns up to three of {@code candidates}. Ties are broken by their order. Degraded nodes come
-   * last, because every sync would wait for them.
+   * Returns up to {@code maxCount} of {@code candidates}. Ties are broken by their order. Degraded
+   * nodes come last, because every sync would wait for them, and only among the first three.
    */
   List<DatanodeInfo> selectNodes(
-      List<DatanodeInfo> candidates, ToIntFunction<DatanodeInfo> degradationLevels) {
+      List<DatanodeInfo> candidates, ToIntFunction<DatanodeInfo> degradationLevels, int maxCount) {
+    Multiset<String> avoidedRacks =
+        candidates.stream()
+            .filter(node -> avoidedNodes.contains(node.getXferAddr()))
+            .map(DatanodeInfo::getNetworkLocation)
+            .collect(toImmutableMultiset());
     List<DatanodeInfo> remaining = new ArrayList<>(candidates);
     List<DatanodeInfo> selected = new ArrayList<>();
     // An evicted node, which has level 1, may be the only replacement for a suspect.
@@ -37,11 +45,23 @@ record PlacementPreference(
             .thenComparing(node -> avoidedNodes.contains(node.getXferAddr()))
             .thenComparingInt(degradationLevels)
             .thenComparingLong(node -> countInSameRack(selected, node))
+            // The loss of one rack must not take two replicas of both the current and the standby
+            // file.
+            .thenComparingLong(
+                node ->
+                    countInSameRack(selected, node) * avoidedRacks.count(node.getNetworkLocation()))
             .thenComparingInt(node -> prefersLocal ? getDistance(node) : -getDistance(node));
-    while (selected.size() < FileStore.REPLICA_COUNT && !remaining.isEmpty()) {
+    while (selected.size() < maxCount && !remaining.isEmpty()) {
       DatanodeInfo best = Collections.min(remaining, order);
       remaining.remove(best);
       selected.add(best);
+      if (selected.size() >= FileStore.REPLICA_COUNT) {
+        remaining.removeIf(
+            node ->
+                degradationLevels.applyAsInt(node) > 0
+                    || (minLevel > 0 && avoidedNodes.contains(node.getXferAddr()))
+                    || allowsQuorumInOneRack(selected, node));
+      }
     }
     return selected;
   }
@@ -57,5 +77,10 @@ record PlacementPreference(
     return nodes.stream()
         .filter(other -> other.getNetworkLocation().equals(node.getNetworkLocation()))
         .count();
+  }
+
+  private static boolean allowsQuorumInOneRack(List<DatanodeInfo> selected, DatanodeInfo node) {
+    long count = countInSameRack(selected, node);
+    return count >= FileStore.REPLICA_COUNT - 1 && count < selected.size();
   }
 }

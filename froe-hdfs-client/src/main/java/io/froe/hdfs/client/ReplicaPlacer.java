@@ -44,11 +44,12 @@ final class ReplicaPlacer {
   }
 
   /**
-   * Returns three responsive DataNodes, or none if this user may not list DataNodes.
+   * Returns three to {@code maxCount} responsive DataNodes, or none if this user may not list
+   * DataNodes.
    *
    * @throws IOException if fewer than three answer
    */
-  List<DatanodeInfo> chooseNodes(PlacementPreference preference, long blockSize)
+  List<DatanodeInfo> chooseNodes(PlacementPreference preference, long blockSize, int maxCount)
       throws IOException {
     refreshExpiredReport();
     if (isReportDenied) {
@@ -57,19 +58,22 @@ final class ReplicaPlacer {
     List<DatanodeInfo> candidates = getCandidates(blockSize);
     for (int round = 0; round < MAX_QUICK_ROUND_COUNT; round++) {
       candidates.removeIf(prober::isSuspect);
-      List<DatanodeInfo> selected = preference.selectNodes(candidates, prober::getDegradationLevel);
+      List<DatanodeInfo> selected =
+          preference.selectNodes(candidates, prober::getDegradationLevel, maxCount);
       if (selected.size() < FileStore.REPLICA_COUNT) {
         break;
       }
-      List<DatanodeInfo> responsive = findResponsiveNodes(selected, responseTimeout);
+      List<DatanodeInfo> responsive =
+          findResponsiveNodes(selected, responseTimeout, selected.size());
       // The pings may have revealed a slow disk.
       if (responsive.size() == selected.size()
-          && selected.equals(preference.selectNodes(candidates, prober::getDegradationLevel))) {
+          && selected.equals(
+              preference.selectNodes(candidates, prober::getDegradationLevel, maxCount))) {
         return selected;
       }
       selected.stream().filter(node -> !responsive.contains(node)).forEach(prober::suspectNode);
     }
-    return chooseAmongAllNodes(preference, blockSize);
+    return chooseAmongAllNodes(preference, blockSize, maxCount);
   }
 
   /** Returns the live DataNodes of a recent report, or none if this user may not list them. */
@@ -93,8 +97,8 @@ final class ReplicaPlacer {
     return nodes;
   }
 
-  private List<DatanodeInfo> chooseAmongAllNodes(PlacementPreference preference, long blockSize)
-      throws IOException {
+  private List<DatanodeInfo> chooseAmongAllNodes(
+      PlacementPreference preference, long blockSize, int maxCount) throws IOException {
     refreshReport();
     List<DatanodeInfo> candidates = getCandidates(blockSize);
     Duration socketTimeout = Duration.ofMillis(client.getConf().getSocketTimeout());
@@ -110,7 +114,8 @@ final class ReplicaPlacer {
     candidates.removeAll(prober.findSilentNodes(candidates));
     return preference.selectNodes(
         findResponsiveNodes(candidates, responseTimeout, candidates.size()),
-        prober::getDegradationLevel);
+        prober::getDegradationLevel,
+        maxCount);
   }
 
   /** Returns as soon as three of {@code nodes} have answered. */

@@ -77,7 +77,7 @@ final class ReplicaScan {
   private void scanDirectory(String directory, Consumer<ReplicaCount> consumer) throws IOException {
     List<HdfsFileStatus> entries;
     try {
-      entries = HdfsFileStore.listStatuses(client, root + directory, /* needsBlocks= */ true);
+      entries = PlainHdfsStore.listStatuses(client, root + directory, /* needsBlocks= */ true);
     } catch (FileNotFoundException e) {
       return;
     }

@@ -84,7 +84,7 @@ class PlacementPreferenceTest {
                         .build())
             .toList();
     return preference
-        .selectNodes(nodes, node -> 1 + List.of(degradedHosts).indexOf(node.getHostName()))
+        .selectNodes(nodes, node -> 1 + List.of(degradedHosts).indexOf(node.getHostName()), 3)
         .stream()
         .map(DatanodeInfo::getHostName)
         .toList();

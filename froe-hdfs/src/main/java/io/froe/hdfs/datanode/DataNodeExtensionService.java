@@ -21,16 +21,11 @@ import org.apache.hadoop.ipc.RetriableException;
 /** Serves {@link DataNodeExtensionProtocol} on a DataNode's IPC port. Thread-safe. */
 public final class DataNodeExtensionService {
   private final DataNode dataNode;
-  private final DataDirectories directories;
-  private final boolean hasChangedAddress;
-  private final Set<String> formerUuids;
+  private final ReplicaLossCheck lossCheck;
 
-  private DataNodeExtensionService(DataNode dataNode, DataDirectories directories)
-      throws IOException {
+  private DataNodeExtensionService(DataNode dataNode, ReplicaLossCheck lossCheck) {
     this.dataNode = dataNode;
-    this.directories = directories;
-    hasChangedAddress = directories.recordAddress(dataNode.getConf());
-    formerUuids = directories.listFormerIdentities();
+    this.lossCheck = lossCheck;
   }
 
   /**
@@ -39,9 +34,9 @@ public final class DataNodeExtensionService {
    * @param allowedUsers the short names of the Kerberos principals that may call it
    */
   public static void registerService(
-      DataNode dataNode, DataDirectories directories, Set<String> allowedUsers) throws IOException {
+      DataNode dataNode, ReplicaLossCheck lossCheck, Set<String> allowedUsers) throws IOException {
     new ExtensionService(
-            allowedUsers, new DataNodeExtensionService(dataNode, directories).createHandlers())
+            allowedUsers, new DataNodeExtensionService(dataNode, lossCheck).createHandlers())
         .registerProtocol(
             dataNode.getConf(),
             dataNode.ipcServer,
@@ -71,19 +66,7 @@ public final class DataNodeExtensionService {
     try {
       return getDataset().getFence().fenceReplica(resolveBlock(id));
     } catch (ReplicaNotFoundException e) {
-      if (hasChangedAddress
-          && !id.getDatanodeUuid().equals(dataNode.getDatanodeUuid())
-          && !formerUuids.contains(id.getDatanodeUuid())) {
-        throw new RetriableException(
-            "this DataNode has moved here from another address, and does not replace datanodeUuid="
-                + id.getDatanodeUuid());
-      }
-      if (directories.hasFailedVolume() || dataNode.getFSDataset().getNumFailedVolumes() > 0) {
-        throw new RetriableException(
-            "blockId="
-                + id.getBlockId()
-                + " may be on a failed volume: repair it, or remove it from dfs.datanode.data.dir");
-      }
+      lossCheck.checkLossProven(id.getDatanodeUuid());
       throw e;
     }
   }

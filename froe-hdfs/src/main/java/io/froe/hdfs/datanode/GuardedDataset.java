@@ -52,6 +52,10 @@ final class GuardedDataset {
     return fence;
   }
 
+  GradualDeleter getDeleter() {
+    return deleter;
+  }
+
   SyncDelayMonitor getDelayMonitor() {
     return delayMonitor;
   }

@@ -21,10 +21,13 @@ public final class SmallBlockVolumePolicy<V extends FsVolumeSpi>
   @Override
   public synchronized void setConf(Configuration configuration) {
     super.setConf(configuration);
-    marginBytes =
-        configuration.getLong(
-            DFS_DATANODE_ROUND_ROBIN_VOLUME_CHOOSING_POLICY_ADDITIONAL_AVAILABLE_SPACE_KEY,
-            DFS_DATANODE_ROUND_ROBIN_VOLUME_CHOOSING_POLICY_ADDITIONAL_AVAILABLE_SPACE_DEFAULT);
+    marginBytes = getMarginBytes(configuration);
+  }
+
+  static long getMarginBytes(Configuration configuration) {
+    return configuration.getLong(
+        DFS_DATANODE_ROUND_ROBIN_VOLUME_CHOOSING_POLICY_ADDITIONAL_AVAILABLE_SPACE_KEY,
+        DFS_DATANODE_ROUND_ROBIN_VOLUME_CHOOSING_POLICY_ADDITIONAL_AVAILABLE_SPACE_DEFAULT);
   }
 
   @Override

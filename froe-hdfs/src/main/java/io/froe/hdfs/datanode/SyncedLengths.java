@@ -1,6 +1,5 @@
 package io.froe.hdfs.datanode;
 
-import com.google.common.primitives.Longs;
 import io.froe.hdfs.extension.VolatileNotes;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -20,14 +19,11 @@ final class SyncedLengths {
 
   /** Stores {@code length}, or else removes the earlier one. Throws only if it can do neither. */
   void storeLength(ExtendedBlockId blockId, long length) throws IOException {
-    notes.storeNote(getFileName(blockId), Longs.toByteArray(length));
+    notes.storeLength(getFileName(blockId), length);
   }
 
   OptionalLong findLength(ExtendedBlockId blockId) throws IOException {
-    byte[] bytes = notes.readNote(getFileName(blockId));
-    return bytes.length == Long.BYTES
-        ? OptionalLong.of(Longs.fromByteArray(bytes))
-        : OptionalLong.empty();
+    return notes.findLength(getFileName(blockId));
   }
 
   void deleteLength(ExtendedBlockId blockId) throws IOException {

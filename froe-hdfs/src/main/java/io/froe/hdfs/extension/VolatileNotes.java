@@ -3,11 +3,13 @@ package io.froe.hdfs.extension;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,6 +63,17 @@ public final class VolatileNotes {
     } catch (NoSuchFileException e) {
       return new byte[0];
     }
+  }
+
+  public void storeLength(String name, long length) throws IOException {
+    storeNote(name, Longs.toByteArray(length));
+  }
+
+  public OptionalLong findLength(String name) throws IOException {
+    byte[] bytes = readNote(name);
+    return bytes.length == Long.BYTES
+        ? OptionalLong.of(Longs.fromByteArray(bytes))
+        : OptionalLong.empty();
   }
 
   public void deleteNote(String name) throws IOException {

@@ -1,6 +1,7 @@
 package io.froe.hdfs.namenode;
 
 import io.froe.hdfs.client.HdfsFileStore;
+import io.froe.hdfs.client.HdfsSegmentMetadata;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.Arrays;
@@ -18,6 +19,7 @@ import org.apache.hadoop.fs.XAttrSetFlag;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.ha.ServiceFailedException;
 import org.apache.hadoop.hdfs.AddBlockFlag;
+import org.apache.hadoop.hdfs.XAttrHelper;
 import org.apache.hadoop.hdfs.protocol.AlreadyBeingCreatedException;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.DirectoryListing;
@@ -164,9 +166,16 @@ final class ConfirmingRpcServer extends NameNodeRpcServer {
     return confirmCall(() -> super.isFileClosed(path), result -> true);
   }
 
+  /** A segment's descriptor is valid even if it is stale, because only its close is ever added. */
   @Override
   public List<XAttr> getXAttrs(String path, List<XAttr> attributes) throws IOException {
-    return confirmCall(() -> super.getXAttrs(path, attributes), result -> true);
+    return confirmCall(
+        () -> super.getXAttrs(path, attributes),
+        result ->
+            result == null
+                || result.stream()
+                    .map(XAttrHelper::getPrefixedName)
+                    .noneMatch(HdfsSegmentMetadata.DESCRIPTOR_ATTRIBUTE::equals));
   }
 
   /** HDFS logs no edit for a missing path, or for a retry. */

@@ -12,6 +12,7 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -57,21 +58,48 @@ public final class PrefixCopier {
         START_DELAY, () -> executor.execute(() -> runAttempt(copy, isCancelled, 0)));
   }
 
+  /**
+   * Makes one attempt to replace a closed segment by an HDFS file, which regains lost replicas by
+   * itself.
+   *
+   * @return completes with false if the file is no closed segment
+   */
+  public CompletableFuture<Boolean> replaceSegment(String path) {
+    return Environment.submitTask(
+        executor,
+        () -> {
+          if (!fileStore.isSegment(path) || !fileStore.isFileClosed(path)) {
+            return false;
+          }
+          try (ReadableFile source = fileStore.openFile(path)) {
+            fileStore.replaceSegment(path, writeTemporaryCopy(source, path));
+          }
+          environment.reachProbe("wal.segment-replaced");
+          logger.info("Copied the closed segment logFile={}, which lacked replicas", path);
+          return true;
+        });
+  }
+
   /** Returns once the copy exists. Blocks. */
   private void writeCopy(PrefixCopy copy) throws IOException {
     if (fileStore.confirmDurable(copy.getPath())) {
       return;
     }
     try (ReadableFile source = fileStore.openFilePrefix(copy.sourcePath(), copy.length())) {
-      BatchReader reader = new BatchReader(source, copy.sourcePath(), copy.length());
-      // The retries for an unreadable source must not each leave a file behind.
-      reader.readChunks((bytes, offset, position) -> {});
-      String path = LogFileNames.getCopyPath(copy.sourcePath(), environment.nextRandomLong());
-      writeChunks(reader, fileStore.createLogFile(path, copy.length() + Chunks.LENGTH, Set.of()));
-      environment.reachProbe("wal.prefix-copy-written");
-      fileStore.rename(path, copy.getPath());
+      fileStore.rename(writeTemporaryCopy(source, copy.sourcePath()), copy.getPath());
     }
     logger.info("Copied length={} of the open logFile={}", copy.length(), copy.sourcePath());
+  }
+
+  private String writeTemporaryCopy(ReadableFile source, String sourcePath) throws IOException {
+    BatchReader reader = new BatchReader(source, sourcePath, source.getLength());
+    // The retries for an unreadable source must not each leave a file behind.
+    reader.readChunks((bytes, offset, position) -> {});
+    String path = LogFileNames.getCopyPath(sourcePath, environment.nextRandomLong());
+    writeChunks(
+        reader, fileStore.createLogFile(path, source.getLength() + Chunks.LENGTH, Set.of()));
+    environment.reachProbe("wal.prefix-copy-written");
+    return path;
   }
 
   private static void writeChunks(BatchReader reader, WritableFile output) throws IOException {

@@ -1,7 +1,7 @@
 package io.froe.log.format;
 
 import io.froe.log.CorruptLogException;
-import io.froe.runtime.filestore.FileStore;
+import io.froe.logservice.ChunkChecksums;
 import io.froe.runtime.filestore.ReadableFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -159,7 +159,7 @@ public final class BatchReader {
 
   private void loadFromOtherReplicas(int start, long offset) throws IOException {
     List<IOException> readFailures = new ArrayList<>();
-    for (int replicaIndex = 0; replicaIndex < FileStore.REPLICA_COUNT; replicaIndex++) {
+    for (int replicaIndex = 0; replicaIndex < file.getReplicaCount(); replicaIndex++) {
       try {
         file.readFullyFromReplica(
             replicaIndex, offset, window.array(), start, (int) (windowEnd - offset));
@@ -181,6 +181,7 @@ public final class BatchReader {
   }
 
   private boolean isChunkValid(int start, long offset) {
-    return window.getInt(start) == Chunks.computeChecksum(crc, window.array(), start, offset);
+    return window.getInt(start)
+        == ChunkChecksums.computeChecksum(crc, window.array(), start, offset);
   }
 }

@@ -1,5 +1,6 @@
 package io.froe.log.format;
 
+import io.froe.logservice.ChunkChecksums;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
@@ -12,7 +13,7 @@ import java.util.zip.CRC32C;
  * rewrites a stored checksum, which a power loss could tear.
  */
 public final class Chunks {
-  public static final int LENGTH = 512;
+  public static final int LENGTH = ChunkChecksums.CHUNK_LENGTH;
   public static final int HEADER_LENGTH = 2 * Integer.BYTES;
   public static final int BODY_LENGTH = LENGTH - HEADER_LENGTH;
 
@@ -45,15 +46,9 @@ public final class Chunks {
           Math.min(start + LENGTH - output.position(), header.payloadLength() - payloadOffset);
       output.put(payload, payloadOffset, length);
       payloadOffset += length;
-      output.putInt(start, computeChecksum(crc, output.array(), start, fileOffset + start));
+      output.putInt(
+          start, ChunkChecksums.computeChecksum(crc, output.array(), start, fileOffset + start));
     }
     return output.array();
-  }
-
-  /** Covers the chunk's content and its {@code fileOffset}, so a misplaced chunk is detected. */
-  public static int computeChecksum(CRC32C crc, byte[] bytes, int start, long fileOffset) {
-    crc.reset();
-    crc.update(bytes, start + Integer.BYTES, LENGTH - Integer.BYTES);
-    return (int) crc.getValue() ^ (int) (fileOffset / LENGTH);
   }
 }

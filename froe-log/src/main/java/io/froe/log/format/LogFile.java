@@ -3,6 +3,7 @@ package io.froe.log.format;
 import io.froe.log.LogCodec;
 import io.froe.log.LogSettings;
 import io.froe.runtime.Settings;
+import io.froe.runtime.filestore.PipelinedFile;
 import io.froe.runtime.filestore.WritableFile;
 import java.io.IOException;
 import java.util.List;
@@ -17,7 +18,7 @@ public final class LogFile {
   private final long number;
   private final WritableFile output;
   private FilePrefix written = FilePrefix.EMPTY;
-  private FilePrefix synced = FilePrefix.EMPTY;
+  private volatile FilePrefix synced = FilePrefix.EMPTY;
   private volatile long acknowledgedLength;
 
   public LogFile(String path, long number, WritableFile output) {
@@ -45,8 +46,14 @@ public final class LogFile {
     return acknowledgedLength;
   }
 
-  public void markAcknowledged() {
-    acknowledgedLength = synced.length();
+  /** Records a sync that counts. Another task may be writing meanwhile. */
+  public void markAcknowledged(FilePrefix prefix) {
+    synced = prefix;
+    acknowledgedLength = prefix.length();
+  }
+
+  public boolean isPipelined() {
+    return output instanceof PipelinedFile;
   }
 
   public FilePrefix getWrittenPrefix() {

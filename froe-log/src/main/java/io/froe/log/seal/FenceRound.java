@@ -5,6 +5,7 @@ import io.froe.log.format.BatchReader;
 import io.froe.log.format.Chunks;
 import io.froe.runtime.Environment;
 import io.froe.runtime.filestore.LogReplica;
+import io.froe.runtime.filestore.Quorum;
 import io.froe.runtime.filestore.ReadableFile;
 import io.froe.runtime.filestore.ReplicaLostException;
 import io.froe.runtime.filestore.ReplicaReport;
@@ -34,6 +35,7 @@ final class FenceRound {
 
   private final Environment environment;
   private final long startNanos;
+  private final Quorum quorum;
   private final List<Request> pendingRequests = new ArrayList<>();
   private final List<Response> responses = new ArrayList<>();
   private final List<String> outcomes = new ArrayList<>();
@@ -44,6 +46,7 @@ final class FenceRound {
   FenceRound(Environment environment, Executor executor, List<LogReplica> replicas) {
     this.environment = environment;
     startNanos = environment.getMonotonicNanos();
+    quorum = Quorum.getQuorumOf(replicas);
     for (LogReplica replica : replicas) {
       pendingRequests.add(
           new Request(replica, Environment.submitTask(executor, replica::fenceReplica)));
@@ -72,11 +75,24 @@ final class FenceRound {
     // A node that has taken a new identity can be listed under both.
     responses.forEach(response -> lostNodeNames.remove(response.replica().getNodeName()));
     validLengths.addAll(Collections.nCopies(lostNodeNames.size(), 0L));
-    return SealedLength.findUpperBound(getReports(), validLengths, hasWaited);
+    return SealedLength.findUpperBound(quorum, getReports(), validLengths, hasWaited);
   }
 
-  boolean isBoundSynced() {
-    return SealedLength.isBoundSynced(getReports());
+  boolean hasAllResponses() {
+    return responses.size() >= quorum.replicaCount();
+  }
+
+  /** Returns the responses of the nodes that have fsynced, and still hold, {@code length} bytes. */
+  List<Response> listSyncedResponses(long length) {
+    return responses.stream()
+        .filter(response -> !corruptOffsets.containsKey(response))
+        .filter(
+            response ->
+                Math.min(
+                        response.report().notedLength().orElse(0),
+                        response.report().readableLength())
+                    >= length)
+        .toList();
   }
 
   /** Blocks until another request has ended. Returns false if none was pending. */

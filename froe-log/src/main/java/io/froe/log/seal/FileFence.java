@@ -61,18 +61,19 @@ final class FileFence {
   }
 
   /**
-   * Applies {@code read} to each replica alone, concurrently. Called within {@link #readFile}.
+   * Applies {@code read} to each of three replicas alone, concurrently. Called within {@link
+   * #readFile}.
    *
-   * @return empty unless all three nodes have fsynced {@code length} bytes, and the read promptly
+   * @return empty unless three nodes have fsynced {@code length} bytes, and the read promptly
    *     succeeds on each
    */
   <T> Optional<T> readEachReplica(long length, FencedFile.FileRead<T> read) throws IOException {
-    FenceRound current = awaitRound();
-    if (!current.isBoundSynced()) {
+    List<Response> responses = awaitRound().listSyncedResponses(length);
+    if (responses.size() < FileStore.REPLICA_COUNT) {
       return Optional.empty();
     }
     List<CompletableFuture<T>> results = new ArrayList<>();
-    for (Response response : current.getResponses()) {
+    for (Response response : responses.subList(0, FileStore.REPLICA_COUNT)) {
       results.add(
           Environment.submitTask(
               context.copyExecutor(), () -> readReplicas(List.of(response), length, read)));
@@ -105,7 +106,7 @@ final class FileFence {
           return result;
         }
         reportDelay(
-            "no replica is known to be complete. That takes one noted length or responses from all three DataNodes, and a replica that is not truncated: "
+            "no replica is known to be complete. That takes one noted length or responses from all three DataNodes, and a replica that is not truncated; with four replicas, two of each or all four responses: "
                 + current.describeOutcomes()
                 + ". Start the missing DataNodes. If their disks are gone for good, and no remaining one is an old image, restart the remaining ones once with datanode.trust-unverified-replicas=true");
       } catch (IOException e) {
@@ -195,7 +196,7 @@ final class FileFence {
     // The first round may be read late, after the wait for a higher file.
     long startNanos = context.lastReplicaWait().joinWait(current.getStartNanos());
     waitStartNanos = OptionalLong.of(waitStartNanos.orElse(startNanos));
-    return current.getResponses().size() >= FileStore.REPLICA_COUNT
+    return current.hasAllResponses()
         || (!current.hasPendingRequests()
             && current.getStartNanos() - waitStartNanos.getAsLong()
                 >= LastReplicaWait.DURATION_NANOS);

@@ -8,6 +8,7 @@ import io.froe.log.seal.FenceRound.Response;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.LogReplica;
 import io.froe.runtime.filestore.LogStore;
+import io.froe.runtime.filestore.Quorum;
 import io.froe.runtime.filestore.ReadableFile;
 import io.froe.runtime.filestore.ReplicaLostException;
 import io.froe.runtime.filestore.ReplicaReport;
@@ -33,13 +34,16 @@ final class ReplicaInspection {
   private final String path;
   private final List<Response> responses = new ArrayList<>();
   private final Set<String> unresponsiveNodes = new TreeSet<>();
+  private final Quorum quorum;
   private int lostReplicaCount;
 
   /** Fences each replica of the file. */
   ReplicaInspection(LogStore fileStore, String path) throws IOException {
     this.fileStore = fileStore;
     this.path = path;
-    for (LogReplica replica : listReplicas()) {
+    List<LogReplica> replicas = listReplicas();
+    quorum = Quorum.getQuorumOf(replicas);
+    for (LogReplica replica : replicas) {
       try {
         responses.add(new Response(replica, replica.fenceReplica()));
       } catch (ReplicaLostException e) {
@@ -66,7 +70,7 @@ final class ReplicaInspection {
     boolean hasSyncedBytes = responses.size() + lostReplicaCount + unresponsiveNodes.size() > 0;
     OptionalLong bound =
         SealedLength.findUpperBound(
-            getReports(), Collections.nCopies(lostReplicaCount, 0L), /* hasWaited= */ true);
+            quorum, getReports(), Collections.nCopies(lostReplicaCount, 0L), /* hasWaited= */ true);
     return !hasSyncedBytes || bound.orElse(Long.MAX_VALUE) <= getLongestLength();
   }
 

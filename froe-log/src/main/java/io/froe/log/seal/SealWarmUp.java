@@ -1,6 +1,7 @@
 package io.froe.log.seal;
 
 import io.froe.log.LogFileNames;
+import io.froe.log.LogOutputs;
 import io.froe.log.LogSettings;
 import io.froe.log.format.BatchHeader;
 import io.froe.log.format.Chunks;
@@ -86,7 +87,11 @@ public final class SealWarmUp {
     long number = LogFileNames.FIRST_FILE_NUMBER;
     String path = LogFileNames.getPath(logDirectory, number);
     LogFile file =
-        new LogFile(path, number, fileStore.createLogFile(path, 4 * Chunks.LENGTH, lastNodes));
+        new LogFile(
+            path,
+            number,
+            LogOutputs.createOutput(
+                environment, fileStore, settings, path, 4 * Chunks.LENGTH, lastNodes));
     try {
       file.writeFileHeader(settings);
       file.writeControlBatch(BatchHeader.Type.LINK, FileLink.NO_PREDECESSOR.encodePayload());

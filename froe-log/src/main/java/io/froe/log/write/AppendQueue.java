@@ -70,12 +70,13 @@ final class AppendQueue {
   }
 
   /**
-   * Returns the oldest batches without removing them.
+   * Returns the oldest batches after {@code startPosition} without removing them.
    *
    * @param maxRecordBytes the limit on uncompressed bytes, which the first batch may exceed
    * @param maxStoredBytes the limit on stored bytes, which no batch exceeds
    */
-  synchronized ImmutableList<RecordBatch> peekBatches(long maxRecordBytes, long maxStoredBytes) {
+  synchronized ImmutableList<RecordBatch> peekBatches(
+      long startPosition, long maxRecordBytes, long maxStoredBytes) {
     if (openBatch.position() > 0) {
       closeOpenBatch();
     }
@@ -83,6 +84,9 @@ final class AppendQueue {
     long recordBytes = 0;
     long storedBytes = 0;
     for (RecordBatch batch : batches) {
+      if (batch.getEndPosition() <= startPosition) {
+        continue;
+      }
       storedBytes += Chunks.getStoredLength(batch.getLength());
       if (storedBytes > maxStoredBytes
           || (recordBytes > 0 && recordBytes + batch.getLength() > maxRecordBytes)) {

@@ -12,11 +12,14 @@ import io.froe.log.format.RecordBatch;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.LogStore;
+import io.froe.runtime.filestore.PipelinedFile;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Timer;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -28,8 +31,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes batches durable in a sequence of files: one sync at a time on the current file, and a
- * switch to the standby file when that is full, fails or is slow.
+ * Makes batches durable in a sequence of files: syncs on the current file, and a switch to the
+ * standby file when that is full, fails or is slow. Only a {@link PipelinedFile} has several syncs
+ * in flight, and they count in order.
  *
  * <p>Invariant: the first sync on a file records {@link #lastSynced}, and no sync on an earlier
  * file counts from then on. The linked prefixes therefore hold each record exactly once.
@@ -44,6 +48,11 @@ final class LogFileChain {
   private static final int MAX_INDEXED_FILE_COUNT = 10_000;
 
   private static final int SYNC_THREAD_COUNT = 12;
+  private static final int MAX_OUTSTANDING_SYNC_COUNT = 4;
+
+  /** Encoding this many bytes, and completing their waiters, costs about as much as a hand-off. */
+  private static final int MAX_INLINE_SYNC_BYTES = 8 << 10;
+
   private static final long NODE_CHECK_NANOS = SyncTimeout.NODE_CHECK_INTERVAL.toNanos();
 
   /** One write and sync of batches to one file. */
@@ -68,10 +77,11 @@ final class LogFileChain {
   private final Counter storedBytes;
 
   private final NavigableMap<Long, Long> fileNumbersByStartPosition = new TreeMap<>();
+  private final Deque<Sync> outstandingSyncs = new ArrayDeque<>();
+  private final Deque<Sync> finishedSyncs = new ArrayDeque<>();
   private @Nullable LogFile current;
   private @Nullable LogFile standby;
-  private @Nullable Sync outstandingSync;
-  private @Nullable Sync finishedSync;
+
   private @Nullable Sync abandonedSync;
   private FileLink lastSynced = FileLink.NO_PREDECESSOR;
   private long currentFileNumber;
@@ -82,6 +92,9 @@ final class LogFileChain {
   private Set<String> unhealthyNodes = Set.of();
   // Set until a standby file has been checked against a change of `unhealthyNodes`.
   private boolean mayReplaceStandby;
+  private boolean isReplacingStandby;
+  // The file to which a task is writing the batches of a sync.
+  private @Nullable LogFile busyFile;
   private boolean isWatchdogScheduled;
   private boolean isClosed;
 
@@ -135,30 +148,45 @@ final class LogFileChain {
     return nextOrdinal;
   }
 
-  @Nullable Sync getOutstandingSync() {
-    return outstandingSync;
+  @Nullable Sync getLastOutstandingSync() {
+    return outstandingSyncs.peekLast();
   }
 
-  /** Returns the successful sync that has not been acknowledged yet. It holds back the next one. */
-  @Nullable Sync getFinishedSync() {
-    return finishedSync;
+  boolean isPipelined() {
+    return current != null && current.isPipelined();
   }
 
-  void clearFinishedSync() {
-    finishedSync = null;
+  /**
+   * Returns whether a successful sync has not been acknowledged yet. It holds back the next one.
+   */
+  boolean hasFinishedSync() {
+    return !finishedSyncs.isEmpty();
   }
 
-  /** Starts a sync of the oldest batches in {@code queue}, unless it has to wait for an event. */
-  void startSync(AppendQueue queue, boolean isRollRequested) {
+  Sync removeFinishedSync() {
+    return finishedSyncs.removeFirst();
+  }
+
+  /** Returns false while only the end of an outstanding sync can let another one start. */
+  boolean acceptsSync(AppendQueue queue, boolean isRollRequested) {
     abandonSlowSync();
-    if (outstandingSync != null || finishedSync != null) {
-      return;
-    }
-    if (standby != null
-        && (current == null
-            || isRollRequested
-            || isFull(current)
-            || countUnhealthyNodes(standby) < countUnhealthyNodes(current))) {
+    Sync last = outstandingSyncs.peekLast();
+    return finishedSyncs.isEmpty()
+        && (last == null
+            || (last.file().isPipelined()
+                && !last.file().equals(busyFile)
+                && outstandingSyncs.size() < MAX_OUTSTANDING_SYNC_COUNT
+                && queue.getEndPosition() > last.endPosition()
+                && !isSwitchDue(isRollRequested)));
+  }
+
+  /**
+   * Starts a sync of the oldest unsent batches in {@code queue}, after {@link #acceptsSync}.
+   *
+   * @return false if it has to wait for a file
+   */
+  boolean startSync(AppendQueue queue, boolean isRollRequested) {
+    if (standby != null && isSwitchDue(isRollRequested)) {
       if (current != null) {
         environment.reachProbe("wal.roll");
         supplier.retireFile(current, /* isIntact= */ true);
@@ -167,15 +195,20 @@ final class LogFileChain {
     }
     LogFile file = current;
     if (file == null) {
-      return;
+      return false;
     }
+    replaceInferiorStandby(file);
     // Without a standby file, a full file is used up to the end of its block.
     long room = supplier.getMaxFileLength() - file.getWrittenPrefix().length() - Chunks.LENGTH;
-    boolean hasRecords = queue.getEndPosition() > syncedPosition;
-    ImmutableList<RecordBatch> batches = queue.peekBatches(maxSyncSize, room);
-    if (room >= Chunks.LENGTH && !(hasRecords && batches.isEmpty())) {
-      submitSync(file, batches);
+    long startPosition =
+        outstandingSyncs.isEmpty() ? syncedPosition : outstandingSyncs.getLast().endPosition();
+    boolean hasRecords = queue.getEndPosition() > startPosition;
+    ImmutableList<RecordBatch> batches = queue.peekBatches(startPosition, maxSyncSize, room);
+    if (room < Chunks.LENGTH || (hasRecords && batches.isEmpty())) {
+      return false;
     }
+    submitSync(file, startPosition, batches);
+    return true;
   }
 
   /**
@@ -184,7 +217,7 @@ final class LogFileChain {
    */
   void checkStandby() {
     LogFile file = standby;
-    if (file == null || current == null) {
+    if (file == null || current == null || isReplacingStandby) {
       return;
     }
     standby = null;
@@ -209,24 +242,41 @@ final class LogFileChain {
   void closeFiles() {
     isClosed = true;
     supplier.stopRetries();
-    if (outstandingSync != null) {
-      supplier.retireFileAfterSync(outstandingSync.file(), outstandingSync.result());
+    if (!outstandingSyncs.isEmpty()) {
+      abandonOutstandingSyncs();
     } else if (current != null) {
       supplier.retireFile(current, /* isIntact= */ true);
     }
     if (standby != null) {
       supplier.retireFile(standby, /* isIntact= */ true);
     }
-    outstandingSync = null;
-    finishedSync = null;
+    finishedSyncs.clear();
     current = null;
     standby = null;
+  }
+
+  private boolean isSwitchDue(boolean isRollRequested) {
+    return standby != null
+        && (current == null
+            || isRollRequested
+            || isFull(current)
+            || countUnhealthyNodes(standby) < countUnhealthyNodes(current)
+            || (supplier.isInferior(current) && !supplier.isInferior(standby)));
+  }
+
+  /** Keeps it until its replacement exists, because the NameNode may have failed with its node. */
+  private void replaceInferiorStandby(LogFile currentFile) {
+    if (standby != null && !isReplacingStandby && supplier.isInferior(standby)) {
+      environment.reachProbe("wal.replace-inferior-standby");
+      isReplacingStandby = true;
+      standbyExecutor.execute(() -> createStandby(currentFile.getOutput().getPipelineNodes()));
+    }
   }
 
   /** Tries once for each change, because the file store may have no better nodes. */
   private void replaceUnhealthyStandby() {
     LogFile file = standby;
-    if (file == null || current == null || !mayReplaceStandby) {
+    if (file == null || current == null || !mayReplaceStandby || isReplacingStandby) {
       return;
     }
     mayReplaceStandby = false;
@@ -251,9 +301,9 @@ final class LogFileChain {
         && Math.max(written.length(), written.recordBytes()) >= fileSize;
   }
 
-  private void submitSync(LogFile file, ImmutableList<RecordBatch> batches) {
+  private void submitSync(LogFile file, long startPosition, ImmutableList<RecordBatch> batches) {
     long endPosition =
-        batches.isEmpty() ? syncedPosition : batches.get(batches.size() - 1).getEndPosition();
+        batches.isEmpty() ? startPosition : batches.get(batches.size() - 1).getEndPosition();
     long nowNanos = environment.getMonotonicNanos();
     long deadlineNanos =
         syncTimeout.computeDeadline(
@@ -261,68 +311,126 @@ final class LogFileChain {
     Sync sync =
         new Sync(
             file, nextOrdinal++, endPosition, nowNanos, deadlineNanos, new CompletableFuture<>());
-    FileLink link = file.getNumber() == lastSynced.fileNumber() ? null : lastSynced;
-    outstandingSync = sync;
-    syncExecutor.execute(() -> runSync(sync, link, batches));
-    scheduleWatchdog(sync);
+    boolean hasLink = file.getNumber() == lastSynced.fileNumber() || !outstandingSyncs.isEmpty();
+    FileLink link = hasLink ? null : lastSynced;
+    outstandingSyncs.add(sync);
+    if (file.isPipelined() && endPosition - startPosition <= MAX_INLINE_SYNC_BYTES) {
+      runSync(sync, link, batches, Runnable::run);
+    } else if (file.isPipelined()) {
+      busyFile = file;
+      syncExecutor.execute(
+          () -> {
+            runSync(sync, link, batches, syncExecutor);
+            releaseFile(file);
+          });
+    } else {
+      syncExecutor.execute(() -> runSync(sync, link, batches, Runnable::run));
+    }
+    scheduleWatchdog(outstandingSyncs.getFirst());
   }
 
-  private void runSync(Sync sync, @Nullable FileLink link, ImmutableList<RecordBatch> batches) {
+  /** Blocks unless the file is pipelined, whose sync then ends on {@code endExecutor}. */
+  private void runSync(
+      Sync sync,
+      @Nullable FileLink link,
+      ImmutableList<RecordBatch> batches,
+      Executor endExecutor) {
     LogFile file = sync.file();
     long oldLength = file.getWrittenPrefix().length();
-    boolean isSynced = false;
     try {
       if (link != null) {
         file.writeControlBatch(BatchHeader.Type.LINK, link.encodePayload());
       }
       file.writeRecordBatches(batches);
-      environment.reachProbe("wal.sync");
-      file.syncBatches();
-      isSynced = true;
-      long durationNanos = environment.getMonotonicNanos() - sync.startNanos();
-      long byteCount = file.getWrittenPrefix().length() - oldLength;
-      syncTimer.record(Duration.ofNanos(durationNanos));
-      storedBytes.increment((double) byteCount);
-      supplier.getOverloadDetector().recordSync(file.getNumber(), durationNanos, byteCount);
-      sync.result().complete(file.getWrittenPrefix());
+      FilePrefix prefix = file.getWrittenPrefix();
+      if (file.getOutput() instanceof PipelinedFile output) {
+        output.startSync(
+            failure ->
+                endExecutor.execute(
+                    failure == null
+                        ? () -> completeSync(sync, oldLength, prefix)
+                        : () -> failSync(sync, failure)));
+      } else {
+        environment.reachProbe("wal.sync");
+        file.syncBatches();
+        completeSync(sync, oldLength, prefix);
+      }
     } catch (IOException e) {
-      logger.warn(
-          "A sync of logFile={} on nodes={} failed: {}",
-          file.getPath(),
-          file.getOutput().getPipelineNodes(),
-          e.toString());
-      sync.result().completeExceptionally(e);
+      if (file.isPipelined()) {
+        // The caller may hold the lock.
+        syncExecutor.execute(() -> failSync(sync, e));
+      } else {
+        failSync(sync, e);
+      }
     }
+  }
+
+  private void releaseFile(LogFile file) {
     synchronized (lock) {
-      if (outstandingSync != null && outstandingSync.ordinal() == sync.ordinal()) {
-        finishSync(sync, isSynced);
+      if (file.equals(busyFile)) {
+        busyFile = null;
       }
     }
     onChange.run();
   }
 
-  private void finishSync(Sync sync, boolean isSynced) {
-    outstandingSync = null;
-    if (isSynced) {
-      boolean hasOvertaken =
-          abandonedSync != null
-              && (!abandonedSync.result().isDone()
-                  || abandonedSync.result().isCompletedExceptionally());
-      syncTimeout.recordSuccess(sync.startNanos(), environment.getMonotonicNanos(), hasOvertaken);
-      abandonedSync = null;
-      finishedSync = sync;
-      syncedPosition = sync.endPosition();
-      sync.file().markAcknowledged();
-      lastSynced = new FileLink(sync.file().getNumber(), sync.file().getWrittenPrefix());
-    } else {
+  private void completeSync(Sync sync, long oldLength, FilePrefix prefix) {
+    long durationNanos = environment.getMonotonicNanos() - sync.startNanos();
+    long byteCount = prefix.length() - oldLength;
+    syncTimer.record(Duration.ofNanos(durationNanos));
+    storedBytes.increment((double) byteCount);
+    supplier.getOverloadDetector().recordSync(sync.file().getNumber(), durationNanos, byteCount);
+    sync.result().complete(prefix);
+    finishSyncs();
+  }
+
+  private void failSync(Sync sync, IOException failure) {
+    logger.warn(
+        "A sync of logFile={} on nodes={} failed: {}",
+        sync.file().getPath(),
+        sync.file().getOutput().getPipelineNodes(),
+        failure.toString());
+    sync.result().completeExceptionally(failure);
+    finishSyncs();
+  }
+
+  private void finishSyncs() {
+    synchronized (lock) {
+      while (!outstandingSyncs.isEmpty() && outstandingSyncs.getFirst().result().isDone()) {
+        finishSync(outstandingSyncs.removeFirst());
+      }
+    }
+    onChange.run();
+  }
+
+  private void finishSync(Sync sync) {
+    if (sync.result().isCompletedExceptionally()) {
       environment.reachProbe("wal.switch-after-failed-sync");
+      outstandingSyncs.clear();
       current = null;
       supplier.retireFile(sync.file(), /* isIntact= */ false);
+      return;
     }
+    boolean hasOvertaken =
+        abandonedSync != null
+            && (!abandonedSync.result().isDone()
+                || abandonedSync.result().isCompletedExceptionally());
+    syncTimeout.recordSuccess(sync.startNanos(), environment.getMonotonicNanos(), hasOvertaken);
+    abandonedSync = null;
+    finishedSyncs.add(sync);
+    syncedPosition = sync.endPosition();
+    lastSynced = new FileLink(sync.file().getNumber(), sync.result().join());
+    sync.file().markAcknowledged(lastSynced.acknowledged());
+  }
+
+  private void abandonOutstandingSyncs() {
+    Sync last = outstandingSyncs.getLast();
+    supplier.retireFileAfterSync(last.file(), last.result());
+    outstandingSyncs.clear();
   }
 
   private void abandonSlowSync() {
-    Sync sync = outstandingSync;
+    Sync sync = outstandingSyncs.peekFirst();
     long nowNanos = environment.getMonotonicNanos();
     if (sync == null
         || (nowNanos - sync.deadlineNanos() < 0 && sync.ordinal() != blockedOrdinal)
@@ -338,8 +446,7 @@ final class LogFileChain {
         Duration.ofNanos(nowNanos - sync.startNanos()).toMillis());
     syncTimeout.recordSwitch(nowNanos);
     abandonedSync = sync;
-    supplier.retireFileAfterSync(sync.file(), sync.result());
-    outstandingSync = null;
+    abandonOutstandingSyncs();
     current = null;
   }
 
@@ -361,7 +468,7 @@ final class LogFileChain {
     Sync sync;
     synchronized (lock) {
       isWatchdogScheduled = false;
-      sync = outstandingSync;
+      sync = outstandingSyncs.peekFirst();
       if (sync == null) {
         return;
       }
@@ -387,8 +494,10 @@ final class LogFileChain {
     if (fileNumbersByStartPosition.size() > MAX_INDEXED_FILE_COUNT) {
       fileNumbersByStartPosition.pollFirstEntry();
     }
-    Set<String> avoidedNodes = file.getOutput().getPipelineNodes();
-    standbyExecutor.execute(() -> createStandby(avoidedNodes));
+    if (!isReplacingStandby) {
+      Set<String> avoidedNodes = file.getOutput().getPipelineNodes();
+      standbyExecutor.execute(() -> createStandby(avoidedNodes));
+    }
   }
 
   private void createStandby(Set<String> avoidedNodes) {
@@ -404,6 +513,10 @@ final class LogFileChain {
       if (isClosed) {
         supplier.retireFile(file, /* isIntact= */ true);
       } else {
+        if (standby != null) {
+          supplier.retireFile(standby, /* isIntact= */ true);
+        }
+        isReplacingStandby = false;
         standby = file;
         replaceUnhealthyStandby();
       }

@@ -8,6 +8,7 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import io.froe.log.LogFileNames;
+import io.froe.log.LogOutputs;
 import io.froe.log.LogSettings;
 import io.froe.log.copy.PrefixCopier;
 import io.froe.log.copy.PrefixCopy;
@@ -19,6 +20,7 @@ import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.LogStore;
+import io.froe.runtime.filestore.PipelinedFile;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
@@ -56,6 +58,7 @@ final class LogFileSupplier {
   private final LogStore fileStore;
   private final Settings settings;
   private final String directory;
+
   private final SyncRecorder syncRecorder;
   private final OverloadDetector overloadDetector;
   private final long maxFileLength;
@@ -88,6 +91,13 @@ final class LogFileSupplier {
     return Chunks.roundUpToChunk(settings.get(LogSettings.FILE_SIZE))
         + 3 * Chunks.LENGTH
         + Chunks.getStoredLength(BatchHeader.MAX_UNCOMPRESSED_LENGTH);
+  }
+
+  /** Returns whether {@code file} has lost a replica, or is not of the kind that a new one is. */
+  boolean isInferior(LogFile file) {
+    return file.getOutput() instanceof PipelinedFile segment
+        ? segment.isDegraded()
+        : LogOutputs.usesSegments(environment, settings);
   }
 
   SyncRecorder getSyncRecorder() {
@@ -132,7 +142,8 @@ final class LogFileSupplier {
                 path,
                 nextFileNumber,
                 syncRecorder.observeFile(
-                    fileStore.createLogFile(path, maxFileLength, avoidedNodes)));
+                    LogOutputs.createOutput(
+                        environment, fileStore, settings, path, maxFileLength, avoidedNodes)));
         nextFileNumber++;
         if (syncHeader(file)) {
           confirmDirectory(file);

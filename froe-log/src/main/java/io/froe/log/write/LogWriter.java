@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -33,13 +34,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LogWriter implements AutoCloseable {
   private static final double RECENT_SYNC_WINDOW_NANOS = 0.5e9;
+  private static final long TIMER_TOLERANCE_NANOS = 200_000;
 
   private final Environment environment;
   private final LogStore fileStore;
   private final String directory;
   private final Consumer<Exception> onFenced;
   private final long leaseNanos;
-  private final long minSyncIntervalNanos;
+  private final SyncSpacing spacing;
   private final long maxSyncSize;
   private final AppendQueue queue;
   private final DirectoryMonitor directoryMonitor;
@@ -55,8 +57,8 @@ public final class LogWriter implements AutoCloseable {
   private long idleCheckOrdinal;
   private boolean isSyncRequested;
   private long syncRequestNanos;
-  private long earliestSyncNanos;
-  private boolean isSyncDelayed;
+  private @Nullable Cancellable delayTimer;
+  private long delayEndNanos;
   private @Nullable Cancellable idleTimer;
 
   private volatile Consumer<AcknowledgedSync> syncListener = sync -> {};
@@ -79,10 +81,10 @@ public final class LogWriter implements AutoCloseable {
     this.onFenced = onFenced;
     leaseNanos = settings.get(LogSettings.READ_LEASE).toNanos();
     leaseExpiryNanos = environment.getMonotonicNanos();
-    minSyncIntervalNanos = settings.get(LogSettings.MIN_SYNC_INTERVAL).toNanos();
+
     maxSyncSize = settings.get(LogSettings.MAX_SYNC_SIZE);
-    earliestSyncNanos = environment.getMonotonicNanos();
-    lastAcknowledgmentNanos = earliestSyncNanos;
+    lastAcknowledgmentNanos = environment.getMonotonicNanos();
+    spacing = new SyncSpacing(settings, lastAcknowledgmentNanos);
     queue = new AppendQueue(environment, settings);
     files = new LogFileChain(environment, fileStore, settings, directory, lock, this::advanceState);
     directoryMonitor =
@@ -212,7 +214,7 @@ public final class LogWriter implements AutoCloseable {
       return CompletableFuture.completedFuture(null);
     }
     synchronized (lock) {
-      LogFileChain.Sync sync = files.getOutstandingSync();
+      LogFileChain.Sync sync = files.getLastOutstandingSync();
       boolean coversThisCall =
           sync != null && environment.getMonotonicNanos() - sync.startNanos() < leaseNanos;
       return addWaiter(waitersBySyncOrdinal, files.getNextOrdinal() - (coversThisCall ? 1 : 0));
@@ -284,36 +286,56 @@ public final class LogWriter implements AutoCloseable {
             || waitersBySyncOrdinal.hasWaiters()
             || isLeaseRenewalRequested
             || (waitersByFileNumber.hasWaiters() && (!isRollRequested || files.hasStandby()));
-    if (!isNeeded || failure != null || isSyncDelayed) {
+    if (!isNeeded || failure != null) {
       return;
     }
     if (!isSyncRequested) {
       isSyncRequested = true;
       syncRequestNanos = environment.getMonotonicNanos();
     }
-    long delayNanos = earliestSyncNanos - environment.getMonotonicNanos();
-    if (delayNanos > 0 && getBufferedBytes() < maxSyncSize) {
-      isSyncDelayed = true;
-      environment.schedule(Duration.ofNanos(delayNanos), this::startDelayedSync);
-    } else {
-      files.startSync(queue, isRollRequested);
+    if (!files.acceptsSync(queue, isRollRequested)) {
+      return;
+    }
+    long nowNanos = environment.getMonotonicNanos();
+    long startNanos =
+        spacing.getEarliestStartNanos(
+            files.isPipelined(),
+            files.getLastOutstandingSync() == null
+                ? OptionalLong.empty()
+                : OptionalLong.of((long) recentSyncNanos));
+    if (startNanos - nowNanos > 0 && getBufferedBytes() < maxSyncSize) {
+      delaySync(startNanos, nowNanos);
+    } else if (files.startSync(queue, isRollRequested)) {
+      spacing.recordStart(nowNanos);
+    }
+  }
+
+  private void delaySync(long startNanos, long nowNanos) {
+    if (delayTimer == null || delayEndNanos - startNanos > TIMER_TOLERANCE_NANOS) {
+      if (delayTimer != null) {
+        delayTimer.cancel();
+      }
+      delayEndNanos = startNanos;
+      delayTimer =
+          environment.schedule(Duration.ofNanos(startNanos - nowNanos), this::startDelayedSync);
     }
   }
 
   private void startDelayedSync() {
     synchronized (lock) {
-      isSyncDelayed = false;
+      delayTimer = null;
       startSyncIfNeeded();
     }
   }
 
-  /** Acknowledges a finished sync, and starts the next one before it runs any callback. */
+  /** Acknowledges the finished syncs, and starts the next one before it runs any callback. */
   private void advanceState() {
     synchronized (lock) {
-      LogFileChain.Sync sync = files.getFinishedSync();
-      if (sync != null) {
+      if (files.hasFinishedSync()) {
         if (directoryMonitor.isCheckValid()) {
-          acknowledgeSync(sync);
+          while (files.hasFinishedSync()) {
+            acknowledgeSync(files.removeFinishedSync());
+          }
         } else {
           environment.reachProbe("wal.wait-for-directory-check");
         }
@@ -338,7 +360,7 @@ public final class LogWriter implements AutoCloseable {
 
   private void acknowledgeSync(LogFileChain.Sync sync) {
     recordSyncDuration(sync);
-    files.clearFinishedSync();
+
     List<byte[]> batches = queue.removeBatchesThrough(sync.endPosition());
     if (!batches.isEmpty()) {
       syncListener.accept(
@@ -347,14 +369,14 @@ public final class LogWriter implements AutoCloseable {
               sync.endPosition(),
               LogPosition.newBuilder()
                   .setFileNumber(sync.file().getNumber())
-                  .setFileLength(sync.file().getWrittenPrefix().length())
+                  .setFileLength(sync.result().join().length())
                   .build()));
     }
     durablePosition = sync.endPosition();
     leaseExpiryNanos = sync.startNanos() + leaseNanos;
     isLeaseRenewalRequested = false;
     isSyncRequested = false;
-    earliestSyncNanos = sync.startNanos() + minSyncIntervalNanos;
+    spacing.recordEnd(/* hasLaterAppend= */ queue.getEndPosition() > sync.endPosition());
     waitersByPosition.removeWaitersThrough(sync.endPosition(), satisfiedWaiters);
     waitersBySyncOrdinal.removeWaitersThrough(sync.ordinal(), satisfiedWaiters);
     waitersByFileNumber.removeWaitersThrough(sync.file().getNumber(), satisfiedWaiters);

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.froe.protocol.Latency;
 import io.froe.protocol.PipelineEvidence;
 import io.froe.runtime.Environment;
+import io.froe.runtime.filestore.PipelinedFile;
 import io.froe.runtime.filestore.WritableFile;
 import java.io.IOException;
 import java.util.LinkedHashMap;
@@ -13,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Measures the syncs of files by pipeline, as evidence for the view of health. Thread-safe. */
 public final class SyncRecorder {
@@ -33,7 +35,7 @@ public final class SyncRecorder {
 
   private final Environment environment;
   private final Map<Set<String>, Latency.Builder> syncsByPipeline = new LinkedHashMap<>();
-  private final Set<ObservedFile> syncingFiles = new LinkedHashSet<>();
+  private final Set<ObservedSync> outstandingSyncs = new LinkedHashSet<>();
 
   SyncRecorder(Environment environment) {
     this.environment = environment;
@@ -41,7 +43,9 @@ public final class SyncRecorder {
 
   /** Returns a file that forwards to {@code file}, and records its syncs. */
   public WritableFile observeFile(WritableFile file) {
-    return new ObservedFile(file);
+    return file instanceof PipelinedFile pipelinedFile
+        ? new ObservedPipelinedFile(pipelinedFile)
+        : new ObservedFile(file);
   }
 
   public synchronized void recordFailure(Set<String> nodes) {
@@ -50,7 +54,7 @@ public final class SyncRecorder {
 
   /** Returns the evidence since the last call, with the time of the outstanding syncs so far. */
   public synchronized List<PipelineEvidence> takeEvidence() {
-    syncingFiles.forEach(file -> countTime(file, 0));
+    outstandingSyncs.forEach(sync -> countTime(sync, 0));
     List<PipelineEvidence> evidence =
         syncsByPipeline.entrySet().stream()
             .map(
@@ -64,21 +68,23 @@ public final class SyncRecorder {
     return evidence;
   }
 
-  private synchronized void startSync(ObservedFile file) {
-    file.countedUntilNanos = environment.getMonotonicNanos() + (file.hasSynced ? 0 : SETUP_NANOS);
-    syncingFiles.add(file);
+  private synchronized void addSync(ObservedSync sync) {
+    outstandingSyncs.add(sync);
   }
 
-  private synchronized void finishSync(ObservedFile file, int completedCount) {
-    syncingFiles.remove(file);
-    countTime(file, completedCount);
+  private synchronized void finishSync(ObservedSync sync, @Nullable IOException failure) {
+    outstandingSyncs.remove(sync);
+    countTime(sync, failure == null ? 1 + (int) (sync.byteCount / BYTES_PER_SYNC) : 0);
+    if (failure != null) {
+      recordFailure(sync.file.getPipelineNodes());
+    }
   }
 
-  private void countTime(ObservedFile file, int completedCount) {
-    long elapsedNanos = environment.getMonotonicNanos() - file.countedUntilNanos;
+  private void countTime(ObservedSync sync, int completedCount) {
+    long elapsedNanos = environment.getMonotonicNanos() - sync.countedUntilNanos;
     if (elapsedNanos >= 0) {
-      file.countedUntilNanos += elapsedNanos;
-      addSyncs(file.getPipelineNodes(), completedCount, elapsedNanos);
+      sync.countedUntilNanos += elapsedNanos;
+      addSyncs(sync.file.getPipelineNodes(), completedCount, elapsedNanos);
     }
   }
 
@@ -93,11 +99,22 @@ public final class SyncRecorder {
     }
   }
 
-  private final class ObservedFile implements WritableFile {
+  private static final class ObservedSync {
+    final WritableFile file;
+    final long byteCount;
+    long countedUntilNanos;
+
+    ObservedSync(WritableFile file, long byteCount, long startNanos) {
+      this.file = file;
+      this.byteCount = byteCount;
+      countedUntilNanos = startNanos;
+    }
+  }
+
+  private class ObservedFile implements WritableFile {
     private final WritableFile file;
     private long unsyncedBytes;
     private boolean hasSynced;
-    private long countedUntilNanos;
 
     ObservedFile(WritableFile file) {
       this.file = file;
@@ -111,17 +128,24 @@ public final class SyncRecorder {
 
     @Override
     public void sync() throws IOException {
-      startSync(this);
+      ObservedSync sync = observeSync();
       try {
         file.sync();
       } catch (IOException e) {
-        finishSync(this, 0);
-        recordFailure(getPipelineNodes());
+        finishSync(sync, e);
         throw e;
       }
-      finishSync(this, 1 + (int) (unsyncedBytes / BYTES_PER_SYNC));
+      finishSync(sync, /* failure= */ null);
+    }
+
+    ObservedSync observeSync() {
+      ObservedSync sync =
+          new ObservedSync(
+              file, unsyncedBytes, environment.getMonotonicNanos() + (hasSynced ? 0 : SETUP_NANOS));
+      addSync(sync);
       unsyncedBytes = 0;
       hasSynced = true;
+      return sync;
     }
 
     @Override
@@ -142,6 +166,35 @@ public final class SyncRecorder {
     @Override
     public boolean hasUnresponsiveNode() {
       return file.hasUnresponsiveNode();
+    }
+  }
+
+  private final class ObservedPipelinedFile extends ObservedFile implements PipelinedFile {
+    private final PipelinedFile pipelinedFile;
+
+    ObservedPipelinedFile(PipelinedFile file) {
+      super(file);
+      pipelinedFile = file;
+    }
+
+    @Override
+    public void startSync(SyncListener listener) throws IOException {
+      ObservedSync sync = observeSync();
+      try {
+        pipelinedFile.startSync(
+            failure -> {
+              finishSync(sync, failure);
+              listener.handleOutcome(failure);
+            });
+      } catch (IOException e) {
+        finishSync(sync, e);
+        throw e;
+      }
+    }
+
+    @Override
+    public boolean isDegraded() {
+      return pipelinedFile.isDegraded();
     }
   }
 }

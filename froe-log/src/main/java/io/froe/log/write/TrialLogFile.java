@@ -1,6 +1,9 @@
 package io.froe.log.write;
 
 import com.google.common.collect.Maps;
+import io.froe.log.LogFileNames;
+import io.froe.log.LogOutputs;
+import io.froe.log.format.LogFile;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.LogStore;
@@ -34,10 +37,15 @@ public final class TrialLogFile {
       Set<String> avoidedNodes =
           Maps.filterValues(fileStore.listStorageNodes(), avoidedHosts::contains).keySet();
       WritableFile file =
-          fileStore.createLogFile(
-              path, LogFileSupplier.computeMaxFileLength(settings), avoidedNodes);
+          LogOutputs.createOutput(
+              environment,
+              fileStore,
+              settings,
+              path,
+              LogFileSupplier.computeMaxFileLength(settings),
+              avoidedNodes);
       try {
-        file.write(new byte[1], 0, 1);
+        new LogFile(path, LogFileNames.FIRST_FILE_NUMBER, file).writeFileHeader(settings);
         file.sync();
         file.close();
         return true;

@@ -5,7 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.froe.log.CorruptLogException;
 import io.froe.log.LogFixture;
-import io.froe.log.format.Chunks;
+import io.froe.log.LogKind;
+import io.froe.logservice.ChunkChecksums;
 import io.froe.protocol.LogExtent;
 import io.froe.runtime.Cancellable;
 import io.froe.runtime.filestore.FileStore;
@@ -22,14 +23,24 @@ import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
+@ParameterizedClass
+@EnumSource(LogKind.class)
 class LogReaderTest {
+
   private static final String PATH = "/file";
 
-  private final LogFixture log = new LogFixture(3);
+  private final LogFixture log;
   private final SplittableRandom random = new SplittableRandom(3);
   private byte[] bytes;
   private LogExtent extent;
+
+  LogReaderTest(LogKind kind) {
+
+    log = new LogFixture(kind, 3);
+  }
 
   @BeforeEach
   void writeLogFile() throws IOException {
@@ -144,7 +155,7 @@ class LogReaderTest {
         }
         damaged.putInt(
             chunkStart,
-            Chunks.computeChecksum(new CRC32C(), damaged.array(), chunkStart, chunkStart));
+            ChunkChecksums.computeChecksum(new CRC32C(), damaged.array(), chunkStart, chunkStart));
       }
       replaceFile(damaged.array());
       try {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.froe.log.LogFixture;
+import io.froe.log.LogKind;
 import io.froe.log.format.Chunks;
 import io.froe.log.seal.LogSalvager.Salvage;
 import io.froe.runtime.filestore.WritableFile;
@@ -17,13 +18,23 @@ import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
+@ParameterizedClass
+@EnumSource(LogKind.class)
 class LogSalvagerTest {
+  private final LogKind kind;
+
   private static final String PATH = LogFixture.getPath(1);
 
-  private final LogFixture log = new LogFixture(1);
+  private final LogFixture log;
+
+  LogSalvagerTest(LogKind kind) {
+    this.kind = kind;
+    log = new LogFixture(kind, 1);
+  }
 
   @BeforeEach
   void writeLog() throws IOException {
@@ -41,7 +52,15 @@ class LogSalvagerTest {
   @EnumSource(names = {"IS_CLOSED", "GET_REPLICAS", "OPEN", "READ"})
   void failsOnATransientErrorInsteadOfDiscardingTheFile(FileOperation operation)
       throws IOException {
-    log.hdfs.injectFault(operation, PATH, FileFault.FAIL_BEFORE);
+    boolean isSegment = kind != LogKind.HDFS_FILES;
+    // The read of a segment fails only after two connections to each replica have.
+    int faultCount = isSegment && operation == FileOperation.READ ? 2 * kind.replicaCount : 1;
+    for (int index = 0; index < faultCount; index++) {
+      log.hdfs.injectFault(
+          isSegment && operation == FileOperation.OPEN ? FileOperation.SEGMENT_METADATA : operation,
+          PATH,
+          FileFault.FAIL_BEFORE);
+    }
 
     assertThatIOException().isThrownBy(() -> salvageLog(Set.of()));
 
@@ -57,6 +76,8 @@ class LogSalvagerTest {
     nodes.get(1).destroyDisk();
     nodes.get(1).restart();
     nodes.get(2).kill();
+    nodes.subList(3, nodes.size()).forEach(StorageNode::destroyDisk);
+    nodes.subList(3, nodes.size()).forEach(StorageNode::restart);
     String stoppedHost = nodes.get(2).getHost();
 
     assertThatIOException()

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.froe.log.CorruptLogException;
 import io.froe.log.LogFixture;
+import io.froe.log.LogKind;
 import io.froe.log.LogSettings;
 import io.froe.protocol.SealedLog;
 import io.froe.runtime.filestore.WritableFile;
@@ -26,14 +27,24 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** All times here are virtual. */
+@ParameterizedClass
+@EnumSource(LogKind.class)
 class LogSealerTest {
-  private final LogFixture log = new LogFixture(2);
+  private final LogKind kind;
+
+  private final LogFixture log;
+
+  LogSealerTest(LogKind kind) {
+    this.kind = kind;
+    log = new LogFixture(kind, 2);
+  }
 
   @AfterEach
   void closeSimulation() {
@@ -111,6 +122,9 @@ class LogSealerTest {
     CompletableFuture<SealedLog> seal = log.startSeal(1);
     log.simulation.runFor(ofSeconds(1000));
     assertThat(seal).isNotDone();
+    nodes.subList(1, kind.getFenceCount()).forEach(StorageNode::restart);
+    log.simulation.runFor(ofSeconds(30));
+    assertThat(seal).isNotDone();
 
     nodes.get(0).restart();
     log.simulation.runUntil(seal::isDone, ofSeconds(15));
@@ -132,7 +146,7 @@ class LogSealerTest {
   @Test
   void keepsAnUnsyncedTailThroughAPowerLossAfterSealing() throws IOException {
     for (int seed = 0; seed < 10; seed++) {
-      try (LogFixture other = new LogFixture(seed)) {
+      try (LogFixture other = new LogFixture(kind, seed)) {
         other.startWriter();
         other.writeRecords(5, 100);
         List<StorageNode> nodes = other.getCurrentFileNodes();
@@ -254,7 +268,10 @@ class LogSealerTest {
   @ValueSource(strings = {"wal.seal-renamed", "wal.seal-listed", "wal.fence-file", "wal.seal-copy"})
   void sealsEverythingAfterANameNodeOutageAtAStep(String probe) throws IOException {
     writeThreeFiles();
-    log.hdfs.getReplicaNodes(getPath(3)).get(0).kill();
+    log.hdfs
+        .getReplicaNodes(getPath(3))
+        .subList(0, kind.getFenceCount())
+        .forEach(StorageNode::kill);
     log.simulation.triggerOnProbe(
         probe,
         process -> {

@@ -1,16 +1,19 @@
 package io.froe.log.seal;
 
+import static io.froe.runtime.filestore.Quorum.THREE_OF_THREE;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.froe.log.LogFixture;
+import io.froe.log.LogKind;
 import io.froe.log.LogSettings;
 import io.froe.log.copy.PrefixCopier;
 import io.froe.log.copy.PrefixCopy;
 import io.froe.log.format.Chunks;
 import io.froe.protocol.LogExtent;
 import io.froe.protocol.SealedLog;
+import io.froe.runtime.filestore.ReplicaCount;
 import io.froe.runtime.filestore.ReplicaReport;
 import io.froe.simulation.Breakpoint;
 import io.froe.simulation.FileOperation;
@@ -24,14 +27,25 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** I11 for one log: any one disk of three holds every acknowledged record. Times are virtual. */
+/** I11 for one log: any two replicas of a file may be lost. Times are virtual. */
+@ParameterizedClass
+@EnumSource(LogKind.class)
 class ReplicaLossTest {
-  private final LogFixture log = new LogFixture(2);
+  private final LogKind kind;
+
+  private final LogFixture log;
+
+  ReplicaLossTest(LogKind kind) {
+    this.kind = kind;
+    log = new LogFixture(kind, 2);
+  }
 
   @AfterEach
   void closeSimulation() {
@@ -44,7 +58,7 @@ class ReplicaLossTest {
     List<StorageNode> nodes = writeRecords();
     log.writerProcess.crash();
     nodes.remove(intactIndex);
-    nodes.forEach(StorageNode::destroyDisk);
+    nodes.subList(0, 2).forEach(StorageNode::destroyDisk);
     SealedLog sealed = log.sealLog();
     log.assertRecovered(sealed);
 
@@ -83,10 +97,14 @@ class ReplicaLossTest {
       node.destroyDisk();
       node.restart();
       log.simulation.runFor(ofSeconds(90));
+      replaceUnderReplicatedSegments();
     }
 
     log.assertRecovered(log.crashAndSeal());
-    assertThat(log.simulation.getProbeCount("wal.seal-reads-prefix-copy")).isPositive();
+    // A segment that loses one of four replicas is still closed.
+    String probe =
+        kind == LogKind.THREE_OF_FOUR ? "wal.segment-replaced" : "wal.seal-reads-prefix-copy";
+    assertThat(log.simulation.getProbeCount(probe)).isPositive();
   }
 
   @Test
@@ -110,12 +128,19 @@ class ReplicaLossTest {
     ReplicaReport truncated = new ReplicaReport(512, OptionalLong.of(1536));
     ReplicaReport rebooted = new ReplicaReport(512, OptionalLong.empty());
 
-    assertThat(SealedLength.findUpperBound(List.of(rebooted), List.of(1024L), true)).isEmpty();
-    assertThat(SealedLength.findUpperBound(List.of(truncated, rebooted), List.of(1024L), false))
+    assertThat(SealedLength.findUpperBound(THREE_OF_THREE, List.of(rebooted), List.of(1024L), true))
+        .isEmpty();
+    assertThat(
+            SealedLength.findUpperBound(
+                THREE_OF_THREE, List.of(truncated, rebooted), List.of(1024L), false))
         .hasValue(1024);
-    assertThat(SealedLength.findUpperBound(List.of(truncated), List.of(512L, 1024L), true))
+    assertThat(
+            SealedLength.findUpperBound(
+                THREE_OF_THREE, List.of(truncated), List.of(512L, 1024L), true))
         .hasValue(1536);
-    assertThat(SealedLength.findUpperBound(List.of(), List.of(512L, 512L, 512L), true)).isEmpty();
+    assertThat(
+            SealedLength.findUpperBound(THREE_OF_THREE, List.of(), List.of(512L, 512L, 512L), true))
+        .isEmpty();
   }
 
   @ParameterizedTest
@@ -138,7 +163,8 @@ class ReplicaLossTest {
     log.simulation.runFor(ofSeconds(100));
     assertThat(seal).isNotDone();
 
-    nodes.get(2).restart();
+    nodes.forEach(StorageNode::restart);
+
     log.assertRecovered(log.simulation.await(seal));
   }
 
@@ -146,7 +172,7 @@ class ReplicaLossTest {
   @ValueSource(ints = {0, 1, 2})
   void keepsInPlaceOnlyWhatAllThreeNodesHaveSynced(int intactIndex) throws IOException {
     List<StorageNode> nodes = writeRecords();
-    nodes.get(2).setDiskStalled(true);
+    stallAllButTwoDisks(nodes);
     log.submitRecords(1, 100);
     log.simulation.runFor(ofMillis(10));
     SealedLog sealed = log.crashAndSeal();
@@ -164,7 +190,9 @@ class ReplicaLossTest {
     writeRecords();
     log.writerProcess.crash();
     String path = LogFixture.getPath(1);
-    log.hdfs.truncateReplica(path, 0, log.hdfs.getFileBytes(path).length - 100);
+    for (int index = 0; index < kind.getFenceCount(); index++) {
+      log.hdfs.truncateReplica(path, index, log.hdfs.getFileBytes(path).length - 100);
+    }
 
     SealedLog sealed = log.sealLog();
 
@@ -183,6 +211,7 @@ class ReplicaLossTest {
     log.simulation.runFor(ofSeconds(100));
     assertThat(seal).isNotDone();
 
+    nodes.subList(3, nodes.size()).forEach(StorageNode::restart);
     nodes.get(1).restart();
     log.simulation.runFor(ofSeconds(100));
     assertThat(seal).isNotDone();
@@ -239,14 +268,14 @@ class ReplicaLossTest {
   void readsAroundCorruptionInTheOnlyReplicaThatIsKnownToBeComplete(boolean isSilent)
       throws IOException {
     List<StorageNode> nodes = writeRecords();
-    nodes.get(2).setDiskStalled(true);
+    stallAllButTwoDisks(nodes);
     log.submitRecords(1, 100);
     log.simulation.runFor(ofMillis(10));
     log.writerProcess.crash();
     log.hdfs.corruptReplica(LogFixture.getPath(1), 0, 100, isSilent);
     nodes.get(1).destroyDisk();
     nodes.get(2).cutPower();
-    nodes.get(2).setDiskStalled(false);
+    nodes.forEach(node -> node.setDiskStalled(false));
     nodes.get(2).restart();
 
     log.assertRecovered(log.sealLog());
@@ -256,15 +285,23 @@ class ReplicaLossTest {
   void sealsAfterARebootAlthoughTheLongerReplicaHasACorruptTail() throws IOException {
     List<StorageNode> nodes = writeRecords();
     int acknowledgedLength = log.hdfs.getFileBytes(LogFixture.getPath(1)).length;
-    nodes.get(2).setDiskStalled(true);
+    stallAllButTwoDisks(nodes);
     log.submitRecords(1, 100);
     log.simulation.runFor(ofMillis(10));
+    // A segment records its length periodically, and takes a later corrupt chunk for its end.
+    log.writerProcess.pause();
+    log.simulation.runFor(ofSeconds(1));
     log.writerProcess.crash();
     log.hdfs.corruptReplica(
         LogFixture.getPath(1), 0, acknowledgedLength + 100, /* isSilent= */ true);
     nodes.forEach(StorageNode::cutPower);
+    // The power loss may have kept the unsynced chunk.
+    for (int index = 2; index < nodes.size(); index++) {
+      log.hdfs.corruptReplica(
+          LogFixture.getPath(1), index, acknowledgedLength + 100, /* isSilent= */ true);
+    }
     nodes.get(1).destroyDisk();
-    nodes.get(2).setDiskStalled(false);
+    nodes.forEach(node -> node.setDiskStalled(false));
     nodes.forEach(StorageNode::restart);
 
     log.assertRecovered(log.sealLog());
@@ -273,7 +310,7 @@ class ReplicaLossTest {
 
   @Test
   void waitsOnceForAMissingNodeThatSeveralFilesShare() throws IOException {
-    try (LogFixture fourNodes = new LogFixture(2, 4)) {
+    try (LogFixture fourNodes = new LogFixture(kind, 2, 4)) {
       fourNodes.startWriter();
       fourNodes.writeRecords(50, 100);
       fourNodes.writerProcess.crash();
@@ -336,17 +373,27 @@ class ReplicaLossTest {
     ReplicaReport oldImage = createRebootedReport(1024);
     ReplicaReport rebooted = createRebootedReport(1536);
 
-    assertThat(SealedLength.findUpperBound(List.of(truncated, oldImage), List.of(), true))
+    assertThat(
+            SealedLength.findUpperBound(
+                THREE_OF_THREE, List.of(truncated, oldImage), List.of(), true))
         .hasValue(2048);
     assertThat(
-            SealedLength.findUpperBound(List.of(truncated, truncated, truncated), List.of(), true))
+            SealedLength.findUpperBound(
+                THREE_OF_THREE, List.of(truncated, truncated, truncated), List.of(), true))
         .hasValue(2048);
-    assertThat(SealedLength.findUpperBound(List.of(oldImage), List.of(), true)).isEmpty();
-    assertThat(SealedLength.findUpperBound(List.of(oldImage, rebooted), List.of(), false))
+    assertThat(SealedLength.findUpperBound(THREE_OF_THREE, List.of(oldImage), List.of(), true))
         .isEmpty();
-    assertThat(SealedLength.findUpperBound(List.of(oldImage, rebooted), List.of(), true)).isEmpty();
     assertThat(
-            SealedLength.findUpperBound(List.of(truncated, oldImage, rebooted), List.of(), false))
+            SealedLength.findUpperBound(
+                THREE_OF_THREE, List.of(oldImage, rebooted), List.of(), false))
+        .isEmpty();
+    assertThat(
+            SealedLength.findUpperBound(
+                THREE_OF_THREE, List.of(oldImage, rebooted), List.of(), true))
+        .isEmpty();
+    assertThat(
+            SealedLength.findUpperBound(
+                THREE_OF_THREE, List.of(truncated, oldImage, rebooted), List.of(), false))
         .hasValue(1536);
   }
 
@@ -356,9 +403,11 @@ class ReplicaLossTest {
 
     assertThat(
             SealedLength.findUpperBound(
-                List.of(report, createRebootedReport(512)), List.of(), true))
+                THREE_OF_THREE, List.of(report, createRebootedReport(512)), List.of(), true))
         .isEmpty();
-    assertThat(SealedLength.findUpperBound(List.of(report, report, report), List.of(), false))
+    assertThat(
+            SealedLength.findUpperBound(
+                THREE_OF_THREE, List.of(report, report, report), List.of(), false))
         .hasValue(512);
   }
 
@@ -374,7 +423,8 @@ class ReplicaLossTest {
     CompletableFuture<SealedLog> seal = log.startSeal(1);
     log.simulation.runFor(ofSeconds(100));
     assertThat(seal).isNotDone();
-    nodes.get(2).restart();
+
+    nodes.forEach(StorageNode::restart);
 
     log.assertRecovered(log.simulation.await(seal));
   }
@@ -387,7 +437,7 @@ class ReplicaLossTest {
     log.writerProcess.crash();
     log.hdfs.getNodes().forEach(StorageNode::cutPower);
     nodes.remove(intactIndex);
-    nodes.forEach(StorageNode::destroyDisk);
+    nodes.subList(0, 2).forEach(StorageNode::destroyDisk);
     log.hdfs.getNodes().forEach(StorageNode::restart);
 
     CompletableFuture<SealedLog> seal = log.startSeal(1);
@@ -458,7 +508,9 @@ class ReplicaLossTest {
     log.simulation.runFor(ofSeconds(100));
 
     assertThat(seal).isNotDone();
-    nodes.get(2).restart();
+
+    nodes.forEach(StorageNode::restart);
+
     log.assertRecovered(log.simulation.await(seal));
   }
 
@@ -513,5 +565,22 @@ class ReplicaLossTest {
     log.writeRecords(50, 100);
     log.writeRecords(50, 100);
     return new ArrayList<>(log.getCurrentFileNodes());
+  }
+
+  private static void stallAllButTwoDisks(List<StorageNode> nodes) {
+    nodes.subList(2, nodes.size()).forEach(node -> node.setDiskStalled(true));
+  }
+
+  /** Does for closed segments what the coordinator does, and HDFS for its own files. */
+  private void replaceUnderReplicatedSegments() throws IOException {
+    List<ReplicaCount> counts = new ArrayList<>();
+    log.directStore.countReplicas(LogFixture.DIRECTORY, counts::add);
+    SimulatedProcess process = log.simulation.createProcess("coordinator");
+    PrefixCopier copier = new PrefixCopier(process, log.hdfs.connect(process));
+    for (ReplicaCount count : counts) {
+      if (!count.isSufficient()) {
+        log.simulation.await(copier.replaceSegment(count.path()));
+      }
+    }
   }
 }

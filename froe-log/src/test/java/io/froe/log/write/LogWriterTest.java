@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.froe.log.LogCodec;
 import io.froe.log.LogFixture;
+import io.froe.log.LogKind;
 import io.froe.log.LogSettings;
 import io.froe.log.copy.PrefixCopier;
 import io.froe.log.copy.PrefixCopy;
@@ -29,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -36,8 +38,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All times here are virtual. */
+@ParameterizedClass
+@EnumSource(LogKind.class)
 class LogWriterTest {
-  private final LogFixture log = new LogFixture(1);
+  private final LogKind kind;
+
+  private final LogFixture log;
+
+  LogWriterTest(LogKind kind) {
+    this.kind = kind;
+    log = new LogFixture(kind, 1);
+  }
 
   @AfterEach
   void closeSimulation() {
@@ -172,7 +183,7 @@ class LogWriterTest {
   @ValueSource(booleans = {false, true})
   void stallsUnderOneSecondForEachFailedDataNode(boolean isPaused) throws IOException {
     for (int nodeIndex = 0; nodeIndex < 6; nodeIndex++) {
-      try (LogFixture other = new LogFixture(nodeIndex)) {
+      try (LogFixture other = new LogFixture(kind, nodeIndex)) {
         other.setValue(LogSettings.FILE_SIZE, "20KB");
         other.startWriter();
         other.writeRecords(1, 100);
@@ -193,7 +204,7 @@ class LogWriterTest {
   void stallsUnderHalfASecondIfTheNextFileIsOnThePausedDataNodeToo(String fileSize)
       throws IOException {
     for (int seed = 0; seed < 16; seed++) {
-      try (LogFixture other = new LogFixture(seed, 4)) {
+      try (LogFixture other = new LogFixture(kind, seed, 4)) {
         other.setValue(LogSettings.FILE_SIZE, fileSize);
         other.startWriter();
         other.simulation.schedule(ofMillis(20 + seed), other.hdfs.getNodes().get(seed % 4)::pause);
@@ -211,7 +222,7 @@ class LogWriterTest {
   @CsvSource({"4, 2, 2", "6, 2, 5", "6, 0, 1"})
   void findsAPipelineWithoutTheStalledDisks(int nodeCount, int firstIndex, int secondIndex)
       throws IOException {
-    try (LogFixture other = new LogFixture(1, nodeCount)) {
+    try (LogFixture other = new LogFixture(kind, 1, nodeCount)) {
       other.hdfs.setReportsSlowDisks(false);
       other.startWriter();
       other.hdfs.getNodes().get(firstIndex).setDiskStalled(true);
@@ -260,7 +271,7 @@ class LogWriterTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void trialFileSucceedsOnlyWithoutTheFaultyHostOfARack(boolean avoidsHost) throws IOException {
-    try (LogFixture other = new LogFixture(1, 4)) {
+    try (LogFixture other = new LogFixture(kind, 1, 4)) {
       other.hdfs.setReportsSlowDisks(false);
       StorageNode node = other.hdfs.getNodes().get(2);
       node.setDiskStalled(true);
@@ -304,7 +315,11 @@ class LogWriterTest {
       assertThat(log.measureWrite()).isLessThan(ofMillis(500));
       log.simulation.runFor(ofMillis(200));
     }
-    assertThat(log.simulation.getProbeCount("wal.switch-after-slow-sync")).isGreaterThan(5);
+    // The first sync of a segment has two flushes, and so reveals the slow disk before a write
+    // does.
+    String probe =
+        kind == LogKind.HDFS_FILES ? "wal.switch-after-slow-sync" : "wal.abandon-unused-file";
+    assertThat(log.simulation.getProbeCount(probe)).isGreaterThan(5);
   }
 
   @Test
@@ -414,8 +429,12 @@ class LogWriterTest {
     log.getCurrentFileNodes().get(0).destroyDisk();
     log.simulation.runFor(ofSeconds(20));
 
-    assertThat(log.hdfs.getReplicaNodes(new PrefixCopy(LogFixture.getPath(1), 1536).getPath()))
-        .hasSize(3);
+    String path =
+        kind == LogKind.THREE_OF_FOUR
+            ? LogFixture.getPath(1)
+            : new PrefixCopy(LogFixture.getPath(1), 1536).getPath();
+    assertThat(log.directStore.isFileClosed(path)).isTrue();
+    assertThat(log.hdfs.getReplicaNodes(path)).hasSize(3);
   }
 
   @Test

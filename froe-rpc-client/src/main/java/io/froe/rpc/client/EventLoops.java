@@ -24,7 +24,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** Network threads that each have a {@link TimeSlice}. */
 public final class EventLoops extends MultiThreadIoEventLoopGroup {
-  static final Class<? extends Channel> CHANNEL_TYPE =
+  public static final Class<? extends Channel> CHANNEL_TYPE =
       Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
   public static final Class<? extends ServerChannel> SERVER_CHANNEL_TYPE =
       Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
@@ -38,7 +38,7 @@ public final class EventLoops extends MultiThreadIoEventLoopGroup {
     forEach(loop -> loop.execute(() -> {}));
   }
 
-  static EventLoops createBlockingLoops(String name, int threadCount) {
+  public static EventLoops createBlockingLoops(String name, int threadCount) {
     return new EventLoops(
         name,
         threadCount,

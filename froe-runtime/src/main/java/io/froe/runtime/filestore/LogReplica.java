@@ -8,6 +8,11 @@ public interface LogReplica {
   /** Returns the name of the storage node, as in {@link WritableFile#getPipelineNodes}. */
   String getNodeName();
 
+  /** Returns the quorum of the file, which is the same for all its replicas. */
+  default Quorum getQuorum() {
+    return Quorum.THREE_OF_THREE;
+  }
+
   /**
    * Asks the node to acknowledge no further sync of the file. Changes no stored byte, and can be
    * repeated. Blocks for at most the store's timeout for one node.

@@ -19,6 +19,28 @@ public interface LogStore extends FileNamespace {
       throws IOException;
 
   /**
+   * Like {@link #createLogFile}, but the file is a segment: its bytes, which must be valid chunks,
+   * go to the DataNodes' log service. With too few healthy nodes it gets a smaller quorum, down to
+   * three of three.
+   */
+  default PipelinedFile createSegment(
+      String path, long maxLength, Quorum quorum, Set<String> avoidedNodes) throws IOException {
+    throw new UnsupportedOperationException("this store has no segments");
+  }
+
+  default boolean isSegment(String path) throws IOException {
+    return false;
+  }
+
+  /**
+   * Atomically replaces a closed segment by the closed file at {@code copyPath}, which has the same
+   * bytes.
+   */
+  default void replaceSegment(String path, String copyPath) throws IOException {
+    throw new UnsupportedOperationException("this store has no segments");
+  }
+
+  /**
    * Creates a log file on exactly {@code nodes}, healthy or not, so that its syncs measure them.
    */
   default WritableFile createProbeFile(String path, long maxLength, Set<String> nodes)

@@ -13,6 +13,10 @@ public interface ReadableFile extends Closeable {
   /** Returns the length that was visible when the file was opened. */
   long getLength();
 
+  default int getReplicaCount() {
+    return FileStore.REPLICA_COUNT;
+  }
+
   /** Reads exactly {@code length} bytes from any replica, or throws. */
   void readFully(long position, byte[] buffer, int offset, int length) throws IOException;
 
@@ -20,7 +24,7 @@ public interface ReadableFile extends Closeable {
    * Reads from one replica, after the caller's checksum has failed on the result of {@link
    * #readFully}.
    *
-   * @param replicaIndex from 0 to {@link FileStore#REPLICA_COUNT} - 1
+   * @param replicaIndex from 0 to {@link #getReplicaCount} - 1
    */
   void readFullyFromReplica(int replicaIndex, long position, byte[] buffer, int offset, int length)
       throws IOException;

@@ -105,8 +105,8 @@ final class StorageFaults {
         listFiles(
             path ->
                 hdfs.getReplicaNodes(path).contains(node)
-                    && hdfs.countIntactReplicas(path, Set.of(node)) == REPLICA_COUNT - 1
-                    && hdfs.countIntactReplicas(path, Set.of()) == REPLICA_COUNT
+                    && hdfs.countIntactReplicas(path, Set.of(node)) >= REPLICA_COUNT - 1
+                    && hdfs.countIntactReplicas(path, Set.of()) >= REPLICA_COUNT
                     && (isOpen(path) || !truncates)
                     && random.nextInt(4) > 0);
     damagedNodes.add(node);
@@ -135,7 +135,7 @@ final class StorageFaults {
     List<StorageNode> nodes = drawTargets();
     for (String path : listFiles(this::isOpen)) {
       int length = hdfs.getFileBytes(path).length;
-      if (length > 0 && hdfs.countIntactReplicas(path, Set.of()) == REPLICA_COUNT) {
+      if (length > 0 && hdfs.countIntactReplicas(path, Set.of()) >= REPLICA_COUNT) {
         simulation.countProbe("fault.open-file-truncated");
         if (random.nextBoolean()) {
           hdfs.finalizeReplicas(path);

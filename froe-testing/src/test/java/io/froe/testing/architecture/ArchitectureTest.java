@@ -29,6 +29,7 @@ class ArchitectureTest {
           .importPackages("io.froe");
   private static final String[] SIMULATED_PACKAGES = {
     "io.froe.log..",
+    "io.froe.logservice..",
     "io.froe.storage..",
     "io.froe.coordinator..",
     "io.froe.server..",
@@ -45,6 +46,8 @@ class ArchitectureTest {
         .definedBy("io.froe.transport..", "io.froe.rpc..")
         .layer("client")
         .definedBy("io.froe.client..")
+        .layer("log service")
+        .definedBy("io.froe.logservice..")
         .layer("log")
         .definedBy("io.froe.log..")
         .layer("storage")
@@ -67,8 +70,10 @@ class ArchitectureTest {
         .mayOnlyAccessLayers("runtime")
         .whereLayer("client")
         .mayOnlyAccessLayers("runtime", "transport")
+        .whereLayer("log service")
+        .mayOnlyAccessLayers("runtime", "transport")
         .whereLayer("log")
-        .mayOnlyAccessLayers("runtime")
+        .mayOnlyAccessLayers("runtime", "log service")
         .whereLayer("storage")
         .mayOnlyAccessLayers("runtime", "log")
         .whereLayer("coordinator")
@@ -76,7 +81,7 @@ class ArchitectureTest {
         .whereLayer("server")
         .mayOnlyAccessLayers("runtime", "transport", "log", "storage", "client")
         .whereLayer("hdfs")
-        .mayOnlyAccessLayers("runtime", "log")
+        .mayOnlyAccessLayers("runtime", "transport", "log service", "log")
         .whereLayer("daemon")
         .mayOnlyAccessLayers(
             "runtime", "transport", "log", "storage", "client", "coordinator", "server", "hdfs")

@@ -7,12 +7,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.apache.hadoop.hdfs.server.datanode.DataNode;
+import org.apache.hadoop.hdfs.server.datanode.DataNodeFaultInjector;
 import org.apache.hadoop.hdfs.server.datanode.FaultInjectorFileIoEvents;
 import org.apache.hadoop.hdfs.server.datanode.FileIoProvider;
 import org.apache.hadoop.hdfs.server.datanode.fsdataset.FsVolumeSpi;
 import org.apache.hadoop.util.ServicePlugin;
 
-/** A DataNode plugin that blocks each fsync of a block file while the node's marker file exists. */
+/**
+ * A DataNode plugin that blocks each fsync of a block file or a segment while the node's marker
+ * file exists.
+ */
 public final class StalledDiskPlugin implements ServicePlugin {
   private static final String MARKER_NAME = "stalled";
 
@@ -31,11 +35,21 @@ public final class StalledDiskPlugin implements ServicePlugin {
           @Override
           public void beforeFileIo(
               FsVolumeSpi volume, FileIoProvider.OPERATION operation, long length) {
-            while (operation == FileIoProvider.OPERATION.SYNC && Files.exists(markerFile)) {
-              Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
+            if (operation == FileIoProvider.OPERATION.SYNC) {
+              awaitDeletion(markerFile);
             }
           }
         };
+    DataNodeFaultInjector.set(
+        new DataNodeFaultInjector() {
+          @Override
+          public void delayWriteToDisk() {
+            // HDFS also calls this hook for each packet of a block.
+            if (Thread.currentThread().getName().startsWith("froe-")) {
+              awaitDeletion(markerFile);
+            }
+          }
+        });
     try {
       Field field = FileIoProvider.class.getDeclaredField("faultInjectorEventHook");
       field.setAccessible(true);
@@ -50,4 +64,10 @@ public final class StalledDiskPlugin implements ServicePlugin {
 
   @Override
   public void close() {}
+
+  private static void awaitDeletion(Path markerFile) {
+    while (Files.exists(markerFile)) {
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
+    }
+  }
 }

@@ -1,11 +1,13 @@
 package io.froe.rpc.server.bulk;
 
+import static io.froe.rpc.server.security.SocketAcceptor.closeQuietly;
+
 import com.google.common.base.Ascii;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.froe.rpc.server.security.AnonymousConnections;
 import io.froe.rpc.server.security.NodeCredentials;
+import io.froe.rpc.server.security.SocketAcceptor;
 import io.froe.transport.BulkStreams;
 import io.froe.transport.FrameConsumer;
 import io.froe.transport.security.AccessRole;
@@ -16,20 +18,12 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Large transfers between nodes over blocking sockets, away from the threads and the compiled code
@@ -55,45 +49,33 @@ public final class SocketBulkStreams implements BulkStreams, Closeable {
   private static final int MAX_CONNECTIONS = 512;
   private static final int WRITE_BUFFER_BYTES = 128 << 10;
   private static final int REQUEST_TIMEOUT_MILLIS = 10_000;
-  private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(1);
 
   private final NodeCredentials credentials;
   private final Duration writeTimeout;
-  private final Queue<ServerSocket> listeners = new ConcurrentLinkedQueue<>();
-  private final AnonymousConnections anonymousConnections =
-      new AnonymousConnections(MAX_CONNECTIONS);
+  private final SocketAcceptor acceptor;
   private final Semaphore responsePermits = new Semaphore(MAX_CONNECTIONS);
-
-  /** The two limits above bound the threads, since that of a closed connection ends at once. */
-  private final ExecutorService threads =
-      Executors.newCachedThreadPool(
-          new ThreadFactoryBuilder()
-              .setNameFormat("froe-bulk-%d")
-              .setDaemon(true)
-              .setPriority(Thread.MIN_PRIORITY)
-              .build());
-
-  private @Nullable SSLContext sslContext;
 
   /** A response fails when its caller reads nothing for {@code writeTimeout}. */
   public SocketBulkStreams(NodeCredentials credentials, Duration writeTimeout) {
     this.credentials = credentials;
     this.writeTimeout = writeTimeout;
+    acceptor =
+        new SocketAcceptor(
+            credentials,
+            new ThreadFactoryBuilder()
+                .setNameFormat("froe-bulk-%d")
+                .setDaemon(true)
+                .setPriority(Thread.MIN_PRIORITY)
+                .build());
   }
 
   @Override
   public void listen(String endpoint, Handler handler) throws IOException {
     HostAndPort parts = HostAndPort.fromString(endpoint);
     InetSocketAddress address = new InetSocketAddress(parts.getHost(), parts.getPort());
-    credentials.checkListenAddress(address);
-    ServerSocket listener = new ServerSocket();
-    listeners.add(listener);
-    try {
-      listener.bind(address, MAX_CONNECTIONS);
-    } catch (IOException e) {
-      throw new IOException("cannot listen at " + endpoint + ": " + e.getMessage(), e);
-    }
-    threads.execute(() -> acceptConnections(listener, handler));
+    acceptor.listen(
+        address,
+        (socket, plainSocket, entry) -> serveConnection(socket, plainSocket, entry, handler));
   }
 
   @Override
@@ -128,8 +110,7 @@ public final class SocketBulkStreams implements BulkStreams, Closeable {
 
   @Override
   public void close() {
-    listeners.forEach(SocketBulkStreams::closeQuietly);
-    threads.shutdown();
+    acceptor.close();
   }
 
   private static void readFrames(DataInputStream input, FrameConsumer consumer) throws IOException {
@@ -147,55 +128,26 @@ public final class SocketBulkStreams implements BulkStreams, Closeable {
     }
   }
 
-  private void acceptConnections(ServerSocket listener, Handler handler) {
-    while (!listener.isClosed()) {
-      Socket socket;
-      try {
-        socket = listener.accept();
-      } catch (IOException e) {
-        Uninterruptibles.sleepUninterruptibly(ACCEPT_RETRY_DELAY);
-        continue;
-      }
-      AnonymousConnections.Entry entry =
-          anonymousConnections.addConnection(
-              socket.getInetAddress().getHostAddress(), () -> closeQuietly(socket));
-      try {
-        threads.execute(() -> serveConnection(socket, entry, handler));
-      } catch (RejectedExecutionException e) {
-        entry.removeConnection();
-        closeQuietly(socket);
-      }
-    }
-  }
-
   private void serveConnection(
-      Socket plainSocket, AnonymousConnections.Entry entry, Handler handler) {
-    try (plainSocket;
-        Socket socket = credentials.isEnabled() ? acceptTls(plainSocket) : plainSocket) {
-      socket.setSoTimeout(REQUEST_TIMEOUT_MILLIS);
-      socket.setTcpNoDelay(true);
-      socket.setKeepAlive(true);
-      DataInputStream input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
-      int requestLength = readRequestLength(input);
-      DataOutputStream output =
-          new DataOutputStream(
-              new BufferedOutputStream(
-                  new TimedOutputStream(
-                      socket.getOutputStream(), writeTimeout, () -> closeQuietly(plainSocket)),
-                  WRITE_BUFFER_BYTES));
-      try {
-        byte[] request = readRequest(input, requestLength, findRole(socket));
-        writeFrames(handler, request, entry, output);
-      } catch (IOException e) {
-        output.writeInt(FAILED_RESPONSE);
-        output.writeUTF(Ascii.truncate(e.toString(), MAX_ERROR_LENGTH, "..."));
-      }
-      output.close();
-    } catch (IOException ignored) {
-      // The caller sees an incomplete response, and reports it.
-    } finally {
-      entry.removeConnection();
+      Socket socket, Socket plainSocket, AnonymousConnections.Entry entry, Handler handler)
+      throws IOException {
+    socket.setSoTimeout(REQUEST_TIMEOUT_MILLIS);
+    DataInputStream input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+    int requestLength = readRequestLength(input);
+    DataOutputStream output =
+        new DataOutputStream(
+            new BufferedOutputStream(
+                new TimedOutputStream(
+                    socket.getOutputStream(), writeTimeout, () -> closeQuietly(plainSocket)),
+                WRITE_BUFFER_BYTES));
+    try {
+      byte[] request = readRequest(input, requestLength, credentials.findRole(socket));
+      writeFrames(handler, request, entry, output);
+    } catch (IOException e) {
+      output.writeInt(FAILED_RESPONSE);
+      output.writeUTF(Ascii.truncate(e.toString(), MAX_ERROR_LENGTH, "..."));
     }
+    output.close();
   }
 
   private void writeFrames(
@@ -221,16 +173,6 @@ public final class SocketBulkStreams implements BulkStreams, Closeable {
     }
   }
 
-  private Socket acceptTls(Socket plainSocket) throws IOException {
-    SSLSocket socket =
-        (SSLSocket)
-            getSslContext()
-                .getSocketFactory()
-                .createSocket(plainSocket, /* consumed= */ null, /* autoClose= */ true);
-    socket.setNeedClientAuth(true);
-    return socket;
-  }
-
   private static int readRequestLength(DataInputStream input) throws IOException {
     if (input.readInt() != MAGIC) {
       throw new IOException("the peer does not speak this version of the bulk protocol");
@@ -252,16 +194,11 @@ public final class SocketBulkStreams implements BulkStreams, Closeable {
     return request;
   }
 
-  private AccessRole findRole(Socket socket) {
-    return socket instanceof SSLSocket secureSocket
-        ? credentials.getAuthenticator().findRole(secureSocket.getSession(), null)
-        : AccessRole.NODE;
-  }
-
   private Socket startTls(Socket plainSocket, HostAndPort address) throws IOException {
     SSLSocket socket =
         (SSLSocket)
-            getSslContext()
+            credentials
+                .getSslContext()
                 .getSocketFactory()
                 .createSocket(
                     plainSocket, address.getHost(), address.getPort(), /* autoClose= */ true);
@@ -271,24 +208,9 @@ public final class SocketBulkStreams implements BulkStreams, Closeable {
     return socket;
   }
 
-  private synchronized SSLContext getSslContext() throws IOException {
-    if (sslContext == null) {
-      sslContext = credentials.createSslContext();
-    }
-    return sslContext;
-  }
-
   private static void checkLength(int length, int maxLength) throws IOException {
     if (length < 0 || length > maxLength) {
       throw new IOException("bulk message has length=" + length + ", expected 0 to " + maxLength);
-    }
-  }
-
-  private static void closeQuietly(Closeable socket) {
-    try {
-      socket.close();
-    } catch (IOException ignored) {
-      // Nothing was written that could be lost.
     }
   }
 }

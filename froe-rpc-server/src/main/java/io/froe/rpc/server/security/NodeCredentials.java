@@ -2,6 +2,7 @@ package io.froe.rpc.server.security;
 
 import io.froe.rpc.client.Credentials;
 import io.froe.runtime.Settings;
+import io.froe.transport.security.AccessRole;
 import io.froe.transport.security.SecuritySettings;
 import io.grpc.InsecureServerCredentials;
 import io.grpc.ServerCredentials;
@@ -9,14 +10,18 @@ import io.grpc.ServerInterceptor;
 import io.grpc.TlsServerCredentials;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.security.GeneralSecurityException;
 import java.util.List;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import org.jspecify.annotations.Nullable;
 
 /** The credentials of a process that also accepts gRPC and HTTPS connections. Immutable. */
 public final class NodeCredentials extends Credentials {
   private final boolean isInsecureAllowed;
   private final Authenticator authenticator;
+  private @Nullable SSLContext sslContext;
 
   /** Reads the files that {@code settings} name, or throws {@link IllegalArgumentException}. */
   public NodeCredentials(Settings settings) {
@@ -61,6 +66,21 @@ public final class NodeCredentials extends Credentials {
 
   public List<ServerInterceptor> createServerInterceptors() {
     return isEnabled() ? List.of(new AccessInterceptor(authenticator)) : List.of();
+  }
+
+  /** Returns the role of the peer's certificate, after the handshake. Without TLS, it is a node. */
+  public AccessRole findRole(Socket socket) {
+    return socket instanceof SSLSocket secureSocket
+        ? authenticator.findRole(secureSocket.getSession(), null)
+        : AccessRole.NODE;
+  }
+
+  /** Returns one context for all sockets, which lets them resume their TLS sessions. */
+  public synchronized SSLContext getSslContext() throws IOException {
+    if (sslContext == null) {
+      sslContext = createSslContext();
+    }
+    return sslContext;
   }
 
   public SSLContext createSslContext() throws IOException {

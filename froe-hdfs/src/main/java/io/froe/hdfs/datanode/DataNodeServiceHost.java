@@ -1,0 +1,161 @@
+package io.froe.hdfs.datanode;
+
+import io.froe.hdfs.client.HdfsDefaults;
+import io.froe.hdfs.client.HdfsSegmentMetadata;
+import io.froe.hdfs.config.HdfsDaemonSettings;
+import io.froe.hdfs.extension.VolatileNotes;
+import io.froe.logservice.replica.LogService;
+import io.froe.logservice.replica.SegmentDisk;
+import io.froe.logservice.replica.ServiceHost;
+import io.froe.rpc.server.frames.SocketFrameServer;
+import io.froe.rpc.server.security.NodeCredentials;
+import io.froe.runtime.Settings;
+import io.froe.runtime.SystemEnvironment;
+import io.froe.runtime.process.Polling;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalLong;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.hdfs.DFSClient;
+import org.apache.hadoop.hdfs.protocol.HdfsConstants.DatanodeReportType;
+import org.apache.hadoop.hdfs.server.datanode.DataNode;
+import org.apache.hadoop.hdfs.server.datanode.fsdataset.FsDatasetSpi.FsVolumeReferences;
+import org.apache.hadoop.hdfs.server.datanode.fsdataset.FsVolumeSpi;
+import org.apache.hadoop.security.UserGroupInformation;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the {@link LogService} on a DataNode's volumes, and under its identity. Thread-safe. */
+public final class DataNodeServiceHost implements ServiceHost {
+  private static final Logger logger = LoggerFactory.getLogger(DataNodeServiceHost.class);
+
+  private final DataNode dataNode;
+  private final ReplicaLossCheck lossCheck;
+  private final boolean trustsUnverifiedReplicas;
+  private final VolatileNotes notedLengths;
+  private final DFSClient client;
+
+  private DataNodeServiceHost(Settings settings, DataNode dataNode, ReplicaLossCheck lossCheck)
+      throws IOException {
+    this.dataNode = dataNode;
+    this.lossCheck = lossCheck;
+    trustsUnverifiedReplicas = settings.get(HdfsDaemonSettings.TRUST_UNVERIFIED_REPLICAS);
+    notedLengths =
+        new VolatileNotes(
+            Path.of(settings.get(HdfsDaemonSettings.SYNCED_LENGTH_DIRECTORY)),
+            dataNode.getDatanodeUuid());
+    Configuration configuration = HdfsDefaults.createClientConfiguration(settings);
+    client = new DFSClient(FileSystem.getDefaultUri(configuration), configuration);
+  }
+
+  /**
+   * Starts the service once the DataNode has loaded its volumes. It does not if its port would be
+   * less protected than the others; the DataNode then serves only HDFS files.
+   */
+  public static void startService(Settings settings, DataNode dataNode, ReplicaLossCheck lossCheck)
+      throws IOException {
+    InetSocketAddress dataAddress = dataNode.getXferAddress();
+    InetSocketAddress address =
+        new InetSocketAddress(
+            dataAddress.getAddress(), dataAddress.getPort() + HdfsSegmentMetadata.PORT_OFFSET);
+    NodeCredentials credentials;
+    try {
+      credentials = new NodeCredentials(settings);
+      credentials.checkListenAddress(address);
+      if (UserGroupInformation.isSecurityEnabled() && !credentials.isEnabled()) {
+        throw new IOException("with Kerberos, it needs security.ca-file and a node certificate");
+      }
+    } catch (IOException | IllegalArgumentException e) {
+      logger.warn(
+          "Starting without the log service, which log.use-segments needs: {}", e.getMessage());
+      return;
+    }
+    while (!Polling.pollUntil(Duration.ofSeconds(1), dataNode::isDatanodeFullyStarted)) {
+      if (!dataNode.isDatanodeUp()) {
+        return;
+      }
+    }
+    LogService service =
+        LogService.startService(
+            SystemEnvironment.createForProcess(new CompositeMeterRegistry()),
+            new DataNodeServiceHost(settings, dataNode, lossCheck));
+    new SocketFrameServer(credentials).listen(address, service);
+  }
+
+  @Override
+  public String getNodeId() {
+    return dataNode.getDatanodeUuid();
+  }
+
+  @Override
+  public List<SegmentDisk> listDisks() throws IOException {
+    GuardedDataset dataset =
+        GuardedDatasetFactory.DATASET_OVERRIDES.getOverrides(dataNode.getFSDataset());
+    List<SegmentDisk> disks = new ArrayList<>();
+    try (FsVolumeReferences volumes = dataNode.getFSDataset().getFsVolumeReferences()) {
+      for (FsVolumeSpi volume : volumes) {
+        disks.add(
+            new VolumeSegmentDisk(
+                volume, dataset, SmallBlockVolumePolicy.getMarginBytes(dataNode.getConf())));
+      }
+    }
+    return disks;
+  }
+
+  @Override
+  public void checkLossProven(String nodeId) throws IOException {
+    lossCheck.checkLossProven(nodeId);
+  }
+
+  @Override
+  public boolean trustsUnverifiedReplicas() {
+    return trustsUnverifiedReplicas;
+  }
+
+  /**
+   * A NameNode of another cluster does not list this DataNode, and one with an old disk accepts no
+   * write, so neither makes it delete a replica.
+   */
+  @Override
+  public boolean isMarkerDeleted(long markerId) throws IOException {
+    String path = "/.reserved/.inodes/" + markerId;
+    if (client.exists(path)
+        || Arrays.stream(client.datanodeReport(DatanodeReportType.LIVE))
+            .noneMatch(node -> node.getDatanodeUuid().equals(getNodeId()))) {
+      return false;
+    }
+    try {
+      client.setTimes(path, System.currentTimeMillis(), /* atime= */ -1);
+      return false;
+    } catch (FileNotFoundException e) {
+      return true;
+    }
+  }
+
+  @Override
+  public void storeNotedLength(long segmentId, long length) throws IOException {
+    notedLengths.storeLength(getNoteName(segmentId), length);
+  }
+
+  @Override
+  public OptionalLong findNotedLength(long segmentId) throws IOException {
+    return notedLengths.findLength(getNoteName(segmentId));
+  }
+
+  @Override
+  public void deleteNotedLength(long segmentId) throws IOException {
+    notedLengths.deleteNote(getNoteName(segmentId));
+  }
+
+  private static String getNoteName(long segmentId) {
+    return "segment_" + Long.toHexString(segmentId);
+  }
+}

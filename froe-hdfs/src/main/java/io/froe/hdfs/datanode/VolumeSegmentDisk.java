@@ -1,0 +1,65 @@
+package io.froe.hdfs.datanode;
+
+import io.froe.logservice.replica.LocalSegmentDisk;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import org.apache.hadoop.hdfs.server.datanode.DataNodeFaultInjector;
+import org.apache.hadoop.hdfs.server.datanode.fsdataset.FsVolumeSpi;
+
+/**
+ * The segments of one HDFS volume, which share its accounting of space with blocks. Thread-safe.
+ */
+final class VolumeSegmentDisk extends LocalSegmentDisk {
+  private static final int MAX_MEASURED_FLUSH_BYTES = 256 << 10;
+
+  private final FsVolumeSpi volume;
+  private final GuardedDataset dataset;
+  private final long marginBytes;
+
+  /** Creates a disk that leaves {@code marginBytes} to {@link SmallBlockVolumePolicy}. */
+  VolumeSegmentDisk(FsVolumeSpi volume, GuardedDataset dataset, long marginBytes) {
+    super(Path.of(volume.getBaseURI()));
+    this.volume = volume;
+    this.dataset = dataset;
+    this.marginBytes = marginBytes;
+  }
+
+  @Override
+  public void deleteFile(String name) throws IOException {
+    dataset.getDeleter().addFile(Path.of(volume.getBaseURI()), resolveName(name));
+    super.deleteFile(name);
+  }
+
+  @Override
+  public long getAvailableBytes()
+      throws
+          IOException { // This throws for a volume that the DataNode has removed after its failure.
+    volume.obtainReference().close();
+    return volume.getAvailable() - marginBytes;
+  }
+
+  @Override
+  public void reserveSpace(long byteCount) {
+    volume.reserveSpaceForReplica(byteCount);
+  }
+
+  @Override
+  public void releaseSpace(long byteCount) {
+    volume.releaseReservedSpace(byteCount);
+  }
+
+  @Override
+  protected void flushFile(FileChannel channel, long byteCount) throws IOException {
+    SyncDelayMonitor.Sync flush =
+        () -> {
+          DataNodeFaultInjector.get().delayWriteToDisk();
+          super.flushFile(channel, byteCount);
+        };
+    if (byteCount <= MAX_MEASURED_FLUSH_BYTES) {
+      dataset.getDelayMonitor().measureSync(flush);
+    } else {
+      flush.runSync();
+    }
+  }
+}

@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.froe</groupId>
+    <artifactId>froe</artifactId>
+    <version>0.2.0-SNAPSHOT</version>
+  </parent>
+  <artifactId>froe-log-service</artifactId>
+  <description>The replicas and the client of log segments, without Hadoop or sockets.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.froe</groupId>
+      <artifactId>froe-protocol</artifactId>
+    </dependency>
+  </dependencies>
+</project>

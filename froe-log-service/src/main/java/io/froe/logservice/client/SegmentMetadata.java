@@ -1,0 +1,49 @@
+package io.froe.logservice.client;
+
+import io.froe.protocol.SegmentDescriptor;
+import io.froe.protocol.SegmentNode;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+
+/** What segments need from the NameNode, beyond the file store's calls. Thread-safe; it blocks. */
+public interface SegmentMetadata {
+  /**
+   * The nodes of a new segment.
+   *
+   * @param hasUnresponsiveNode see {@link
+   *     io.froe.runtime.filestore.WritableFile#hasUnresponsiveNode}
+   */
+  record Placement(List<SegmentNode> nodes, BooleanSupplier hasUnresponsiveNode) {}
+
+  /** A DataNode at its current address. */
+  record LocatedNode(SegmentNode node, boolean isRetiring) {}
+
+  /**
+   * Chooses three nodes as for a log file, and healthy further ones up to {@code replicaCount}. Any
+   * three of them span two racks if the first three do.
+   */
+  Placement chooseNodes(int replicaCount, long maxLength, Set<String> avoidedNodes)
+      throws IOException;
+
+  /** Finds the live node with the ID of {@code node}, or else returns {@code node} itself. */
+  LocatedNode locateNode(SegmentNode node) throws IOException;
+
+  /** Returns a number that identifies the file through renames, and grows with each creation. */
+  long getFileId(String path) throws IOException;
+
+  /** Returns the length that a listing would show. */
+  long getFileLength(String path) throws IOException;
+
+  /** Returns after the descriptor is durable. Fails if {@code path} has been renamed. */
+  void storeDescriptor(String path, SegmentDescriptor descriptor) throws IOException;
+
+  Optional<SegmentDescriptor> readDescriptor(String path) throws IOException;
+
+  /**
+   * Renames {@code source} atomically, and deletes the file at {@code destination} in that step.
+   */
+  void replaceFile(String source, String destination) throws IOException;
+}

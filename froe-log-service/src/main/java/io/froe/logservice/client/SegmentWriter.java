@@ -1,0 +1,150 @@
+package io.froe.logservice.client;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.froe.logservice.client.SegmentMetadata.Placement;
+import io.froe.protocol.SegmentDescriptor;
+import io.froe.protocol.SegmentRequest;
+import io.froe.runtime.Environment;
+import io.froe.runtime.filestore.PipelinedFile;
+import io.froe.runtime.filestore.WritableFile;
+import io.froe.transport.frames.FrameClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A new segment. Its first sync publishes it: the descriptor is stored, and then the marker gets
+ * its content.
+ *
+ * <p>Invariant: the descriptor names exactly the nodes that can acknowledge a later sync, and each
+ * of them has created its replica. One that has none later has therefore lost it.
+ */
+final class SegmentWriter implements PipelinedFile {
+  /** The wait for replicas beyond the quorum, before the first sync returns and before a close. */
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofMillis(300);
+
+  private final Environment environment;
+  private final SegmentMetadata metadata;
+  private final String path;
+  private final WritableFile marker;
+  private final Placement placement;
+  private final ReplicatedStream stream;
+  private final SegmentDescriptor.Builder descriptor = SegmentDescriptor.newBuilder();
+  private volatile Set<String> nodeNames;
+  private boolean isPublished;
+
+  SegmentWriter(
+      Environment environment,
+      SegmentMetadata metadata,
+      String path,
+      WritableFile marker,
+      Placement placement,
+      int acknowledgmentCount) {
+    this.environment = environment;
+    this.metadata = metadata;
+    this.path = path;
+    this.marker = marker;
+    this.placement = placement;
+    nodeNames = Markers.getNodeNames(placement.nodes());
+    descriptor
+        .setSegmentId(environment.nextRandomLong())
+        .setAcknowledgmentCount(acknowledgmentCount);
+    stream = new ReplicatedStream(environment, path, acknowledgmentCount);
+  }
+
+  /** Precedes all other calls. Blocks. */
+  void openReplicas(FrameClient network, long maxLength) throws IOException {
+    try {
+      SegmentRequest.Open.Builder open =
+          SegmentRequest.Open.newBuilder()
+              .setMarkerId(metadata.getFileId(path))
+              .setMaxLength(maxLength);
+      stream.openReplicas(
+          network,
+          placement.nodes(),
+          SegmentRequest.newBuilder()
+              .setSegmentId(descriptor.getSegmentId())
+              .setOpen(open)
+              .build());
+    } catch (IOException e) {
+      abort();
+      // A FileNotFoundException would tell the caller that the directory is gone.
+      throw new IOException("cannot identify the marker of logFile=" + path + ": " + e, e);
+    }
+  }
+
+  @Override
+  public void write(byte[] bytes, int offset, int length) throws IOException {
+    stream.appendBytes(bytes, offset, length);
+  }
+
+  @Override
+  public void startSync(SyncListener listener) throws IOException {
+    checkState(isPublished, "logFile=%s has not had its first sync", path);
+    stream.startSync(listener);
+  }
+
+  @Override
+  public void sync() throws IOException {
+    CompletableFuture<@Nullable IOException> outcome = new CompletableFuture<>();
+    try {
+      stream.startSync(outcome::complete);
+      IOException failure = environment.await(outcome);
+      if (failure != null) {
+        throw failure;
+      }
+      if (!isPublished) {
+        publishSegment();
+      }
+    } catch (IOException e) {
+      abort();
+      throw e;
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    sync();
+    environment.await(stream.awaitCatchUp(CATCH_UP_TIMEOUT));
+    stream.closeStream();
+    metadata.storeDescriptor(path, descriptor.setClosedLength(stream.getLength()).build());
+  }
+
+  @Override
+  public void abort() {
+    stream.closeStream();
+    if (!isPublished) {
+      marker.abort();
+    }
+  }
+
+  @Override
+  public Set<String> getPipelineNodes() {
+    return nodeNames;
+  }
+
+  @Override
+  public boolean hasUnresponsiveNode() {
+    return placement.hasUnresponsiveNode().getAsBoolean();
+  }
+
+  @Override
+  public boolean isDegraded() {
+    return stream.getReplicaCount() < nodeNames.size();
+  }
+
+  private void publishSegment() throws IOException {
+    environment.await(stream.awaitCatchUp(CATCH_UP_TIMEOUT));
+    descriptor.addAllNodes(stream.listNodes());
+    stream.checkUsable();
+
+    environment.reachProbe("segment.publish");
+    metadata.storeDescriptor(path, descriptor.build());
+    Markers.writeContent(marker);
+    nodeNames = Markers.getNodeNames(descriptor.getNodesList());
+    isPublished = true;
+  }
+}

@@ -1,0 +1,128 @@
+package io.froe.logservice.replica;
+
+import io.froe.runtime.Environment;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * The space and the recycled files of one disk. The flush of a block that has been written before
+ * changes no metadata, and so costs one write. Thread-safe; its methods block.
+ */
+final class SegmentVolume {
+  private static final String FREE_SUFFIX = ".free";
+  private static final int MAX_FREE_FILE_COUNT = 8;
+  private static final long FREE_FILE_LIFETIME_NANOS = Duration.ofMinutes(5).toNanos();
+
+  /** With less space, free files are deleted, because their space may be needed for data files. */
+  private static final long MIN_AVAILABLE_BYTES = 4L << 30;
+
+  /** A file of which the first {@code prewrittenLength} bytes of chunks have their blocks. */
+  record Allocation(SegmentFileName name, long prewrittenLength) {}
+
+  private record FreeFile(Allocation lastUse, long releaseNanos) {
+    String getName() {
+      return lastUse.name() + FREE_SUFFIX;
+    }
+  }
+
+  private final Environment environment;
+  private final SegmentDisk disk;
+  private final Executor executor;
+  private final Deque<FreeFile> freeFiles = new ConcurrentLinkedDeque<>();
+  private final AtomicInteger writerCount = new AtomicInteger();
+
+  SegmentVolume(Environment environment, SegmentDisk disk) {
+    this.environment = environment;
+    this.disk = disk;
+    executor = environment.createExecutor("segment-volume", 1);
+  }
+
+  SegmentDisk getDisk() {
+    return disk;
+  }
+
+  /** Returns the one thread that writes length records and releases files, and so orders them. */
+  Executor getExecutor() {
+    return executor;
+  }
+
+  int getWriterCount() {
+    return writerCount.get();
+  }
+
+  /** Returns the replicas that an earlier process left, and deletes its free files. */
+  List<SegmentFileName> loadFiles() throws IOException {
+    List<SegmentFileName> names = new ArrayList<>();
+    for (String name : disk.listFiles()) {
+      SegmentFileName.parseName(name).ifPresent(names::add);
+      if (name.endsWith(FREE_SUFFIX)) {
+        disk.deleteFile(name);
+      }
+    }
+    return names;
+  }
+
+  /** Reserves the space of a replica, so that a disk that fills up does not fail its writer. */
+  void addWriter(long maxLength) throws IOException {
+    long availableBytes = disk.getAvailableBytes();
+    if (availableBytes < maxLength) {
+      throw new IOException(
+          "volume=%s has availableBytes=%d, below maxLength=%d"
+              .formatted(disk, availableBytes, maxLength));
+    }
+    disk.reserveSpace(maxLength);
+    writerCount.incrementAndGet();
+  }
+
+  void removeWriter(long maxLength) {
+    writerCount.decrementAndGet();
+    disk.releaseSpace(maxLength);
+  }
+
+  /** Returns a file without valid chunks, once its name is durable. */
+  Allocation allocateFile(long segmentId, long markerId) throws IOException {
+    FreeFile freeFile = freeFiles.pollLast();
+    int salt =
+        freeFile == null
+            ? Salts.createSalt(environment.nextRandomLong())
+            : Salts.getNextSalt(freeFile.lastUse().name().salt());
+    SegmentFileName name = new SegmentFileName(segmentId, markerId, salt);
+    if (freeFile == null) {
+      disk.createFile(name.toString());
+    } else {
+      environment.reachProbe("segment.file-recycled");
+      disk.renameFile(freeFile.getName(), name.toString());
+    }
+    disk.flushDirectory();
+    return new Allocation(name, freeFile == null ? 0 : freeFile.lastUse().prewrittenLength());
+  }
+
+  /** Keeps the file of a deleted replica for another one, or deletes it. */
+  void releaseFile(Allocation allocation) throws IOException {
+    if (allocation.prewrittenLength() < SegmentFile.PAGE_LENGTH) {
+      disk.deleteFile(allocation.name().toString());
+      return;
+    }
+    FreeFile freeFile = new FreeFile(allocation, environment.getMonotonicNanos());
+    disk.renameFile(allocation.name().toString(), freeFile.getName());
+    freeFiles.addLast(freeFile);
+  }
+
+  void deleteSurplusFiles() throws IOException {
+    for (FreeFile file : List.copyOf(freeFiles)) {
+      boolean isSurplus =
+          freeFiles.size() > MAX_FREE_FILE_COUNT
+              || environment.getMonotonicNanos() - file.releaseNanos() > FREE_FILE_LIFETIME_NANOS
+              || disk.getAvailableBytes() < MIN_AVAILABLE_BYTES;
+      if (isSurplus && freeFiles.remove(file)) {
+        disk.deleteFile(file.getName());
+      }
+    }
+  }
+}

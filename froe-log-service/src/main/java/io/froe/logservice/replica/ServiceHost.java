@@ -1,0 +1,31 @@
+package io.froe.logservice.replica;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.OptionalLong;
+
+/** What the log service needs from its DataNode. Thread-safe. */
+public interface ServiceHost {
+  /** Returns the identity of this node's disks, which a detected rollback changes. */
+  String getNodeId();
+
+  List<SegmentDisk> listDisks() throws IOException;
+
+  /** Throws if a replica of {@code nodeId} that this node does not have may still exist. */
+  void checkLossProven(String nodeId) throws IOException;
+
+  boolean trustsUnverifiedReplicas();
+
+  /** Returns true only if the marker's deletion is durable in this node's cluster. Blocks. */
+  boolean isMarkerDeleted(long markerId) throws IOException;
+
+  /**
+   * Notes {@code length} off the disks, until the next reboot, or else removes the earlier note.
+   * Throws only if it can do neither.
+   */
+  void storeNotedLength(long segmentId, long length) throws IOException;
+
+  OptionalLong findNotedLength(long segmentId) throws IOException;
+
+  void deleteNotedLength(long segmentId) throws IOException;
+}

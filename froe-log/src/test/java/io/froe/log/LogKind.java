@@ -1,0 +1,27 @@
+package io.froe.log;
+
+import io.froe.runtime.Settings;
+
+/** The kinds of file that a log can write. Each fault test runs on all of them. */
+public enum LogKind {
+  HDFS_FILES(3),
+  THREE_OF_THREE(3),
+  THREE_OF_FOUR(4);
+
+  public final int replicaCount;
+
+  LogKind(int replicaCount) {
+    this.replicaCount = replicaCount;
+  }
+
+  /** Returns the number of intact replicas that the seal of an open file needs. */
+  public int getFenceCount() {
+    return replicaCount - 2;
+  }
+
+  Settings applyTo(Settings settings) {
+    return settings
+        .withValue(LogSettings.USE_SEGMENTS, Boolean.toString(this != HDFS_FILES))
+        .withValue(LogSettings.SEGMENT_REPLICAS, Integer.toString(replicaCount));
+  }
+}

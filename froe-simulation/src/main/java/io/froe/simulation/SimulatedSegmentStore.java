@@ -1,0 +1,46 @@
+package io.froe.simulation;
+
+import io.froe.logservice.client.SegmentLogStore;
+import io.froe.runtime.filestore.PipelinedFile;
+import io.froe.runtime.filestore.Quorum;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Set;
+
+/** The real client of segments, on simulated connections and with injected faults. */
+final class SimulatedSegmentStore extends SegmentLogStore {
+  private static final Duration RESPONSE_TIMEOUT = Duration.ofMillis(150);
+
+  private final SimulatedHdfs hdfs;
+  private final SimulatedProcess process;
+  private final FileCalls calls;
+
+  SimulatedSegmentStore(
+      SimulatedHdfs hdfs, SimulatedProcess process, FileCalls calls, SimulatedFileStore files) {
+    super(
+        process,
+        files,
+        new SimulatedSegmentMetadata(hdfs, calls, files),
+        createNetwork(hdfs, process, calls));
+    this.hdfs = hdfs;
+    this.process = process;
+    this.calls = calls;
+  }
+
+  @Override
+  public PipelinedFile createSegment(
+      String path, long maxLength, Quorum quorum, Set<String> avoidedNodes) throws IOException {
+    PipelinedFile segment = super.createSegment(path, maxLength, quorum, avoidedNodes);
+    StoredFile marker = hdfs.namespace.filesByPath.get(path);
+    // After a rename, the segment is never published.
+    StoredFile content =
+        marker == null || marker.segment == null ? new StoredFile(false) : marker.segment.content;
+    return new SimulatedSegmentWriter(process, calls, path, segment, content);
+  }
+
+  private static Network createNetwork(
+      SimulatedHdfs hdfs, SimulatedProcess process, FileCalls calls) {
+    SimulatedFrameClient client = new SimulatedFrameClient(hdfs, process);
+    return new Network(client, client.withFaults(calls), process.getHost(), RESPONSE_TIMEOUT);
+  }
+}
