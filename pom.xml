@@ -18,6 +18,7 @@
     <module>froe-client</module>
     <module>froe-compression</module>
     <module>froe-log</module>
+    <module>froe-sql</module>
     <module>froe-storage</module>
     <module>froe-coordinator</module>
     <module>froe-server</module>
@@ -135,6 +136,11 @@
       <dependency>
         <groupId>io.froe</groupId>
         <artifactId>froe-coordinator</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.froe</groupId>
+        <artifactId>froe-sql</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -1,0 +1,155 @@
+package io.froe.protocol.keys;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.bigtable.admin.v2.Type;
+import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A validated {@code row_key_schema}, which decodes row keys into fields. Immutable. */
+public final class RowKeySchema {
+  private static final int MAX_FIELD_COUNT = 64;
+  private static final int MAX_SCHEMA_BYTES = 8 << 10;
+  private static final int MAX_DELIMITER_BYTES = 50;
+  private static final String ORDERED_SEPARATOR = "\0\1";
+  private static final String ORDERED_EMPTY_FIELD = "\0\0";
+  private static final String ORDERED_ZERO_BYTE = "\0\377";
+
+  private final List<KeyField> fields;
+  private final boolean isOrderedCode;
+
+  /** Has one character for each byte. Empty for a singleton. */
+  private final String separator;
+
+  /** Throws an {@link IllegalArgumentException} that names the invalid part of {@code schema}. */
+  public RowKeySchema(Type.Struct schema) {
+    checkArgument(
+        schema.getFieldsCount() >= 1 && schema.getFieldsCount() <= MAX_FIELD_COUNT,
+        "it has fieldCount=%s, expected 1 to %s",
+        schema.getFieldsCount(),
+        MAX_FIELD_COUNT);
+    checkArgument(
+        schema.getSerializedSize() <= MAX_SCHEMA_BYTES, "it exceeds maxBytes=%s", MAX_SCHEMA_BYTES);
+    fields = schema.getFieldsList().stream().map(KeyField::convertField).toList();
+    Type.Struct.Encoding encoding = schema.getEncoding();
+    isOrderedCode = encoding.hasOrderedCodeBytes();
+    separator =
+        isOrderedCode
+            ? ORDERED_SEPARATOR
+            : encoding.getDelimitedBytes().getDelimiter().toString(ISO_8859_1);
+    if (encoding.hasSingleton()) {
+      checkArgument(fields.size() == 1, "a singleton has fieldCount=%s, expected 1", fields.size());
+    } else {
+      checkArgument(isOrderedCode || encoding.hasDelimitedBytes(), "it has no encoding");
+      checkArgument(
+          !separator.isEmpty() && separator.length() <= MAX_DELIMITER_BYTES,
+          "its delimiter has %s bytes, expected 1 to %s",
+          separator.length(),
+          MAX_DELIMITER_BYTES);
+    }
+  }
+
+  /**
+   * Returns the message for fields of the form {@code NAME} or {@code NAME:TYPE}, with big-endian
+   * numbers.
+   */
+  public static Type.Struct describeDelimitedKey(List<String> fields, ByteString delimiter) {
+    Type.Struct.Builder schema = Type.Struct.newBuilder();
+    schema.getEncodingBuilder().getDelimitedBytesBuilder().setDelimiter(delimiter);
+    for (String field : fields) {
+      List<String> parts = Splitter.on(':').limit(2).trimResults().splitToList(field);
+      Type.Builder type = schema.addFieldsBuilder().setFieldName(parts.get(0)).getTypeBuilder();
+      switch (Ascii.toLowerCase(parts.size() == 1 ? "string" : parts.get(1))) {
+        case "string" -> type.getStringTypeBuilder().getEncodingBuilder().getUtf8BytesBuilder();
+        case "bytes" -> type.getBytesTypeBuilder().getEncodingBuilder().getRawBuilder();
+        case "int64" -> type.getInt64TypeBuilder().getEncodingBuilder().getBigEndianBytesBuilder();
+        case "timestamp" ->
+            type.getTimestampTypeBuilder()
+                .getEncodingBuilder()
+                .getUnixMicrosInt64Builder()
+                .getBigEndianBytesBuilder();
+        default ->
+            throw new IllegalArgumentException(
+                "the key field "
+                    + field
+                    + " has an unknown type, expected string, bytes, int64 or timestamp");
+      }
+    }
+    return schema.build();
+  }
+
+  public List<KeyField> getFields() {
+    return fields;
+  }
+
+  /** Returns whether a key ends with its last field that is not empty. */
+  public boolean omitsEmptyFields() {
+    return isOrderedCode;
+  }
+
+  /** Returns the bytes between two fields. */
+  public ByteString getSeparator() {
+    return ByteString.copyFrom(separator, ISO_8859_1);
+  }
+
+  /**
+   * Returns the bytes that {@code encodedValue} has in a key, unless it is an omitted empty field.
+   */
+  public ByteString escapeField(ByteString encodedValue) {
+    if (!isOrderedCode) {
+      return encodedValue;
+    }
+    String text = encodedValue.toString(ISO_8859_1);
+    return ByteString.copyFrom(
+        text.isEmpty() ? ORDERED_EMPTY_FIELD : text.replace("\0", ORDERED_ZERO_BYTE), ISO_8859_1);
+  }
+
+  /** Returns the values of the fields, or null if {@code key} does not conform. */
+  public @Nullable List<Object> decodeKey(ByteString key) {
+    String text = key.toString(ISO_8859_1);
+    List<Object> values = new ArrayList<>(fields.size());
+    int offset = 0;
+    for (KeyField field : fields) {
+      // The ordered code omits trailing empty fields.
+      if (!values.isEmpty() && !(isOrderedCode && offset == text.length())) {
+        if (!text.startsWith(separator, offset)) {
+          return null;
+        }
+        offset += separator.length();
+      }
+      int endOffset;
+      if (field.isNumeric() && !isOrderedCode) {
+        // A number may contain the delimiter.
+        endOffset = Math.min(text.length(), offset + field.measureNumber(key.substring(offset)));
+      } else {
+        int separatorOffset = separator.isEmpty() ? -1 : text.indexOf(separator, offset);
+        endOffset = separatorOffset < 0 ? text.length() : separatorOffset;
+      }
+      ByteString bytes =
+          isOrderedCode
+              ? unescapeField(text.substring(offset, endOffset))
+              : key.substring(offset, endOffset);
+      Object value = bytes == null ? null : field.decodeValue(bytes);
+      if (value == null) {
+        return null;
+      }
+      values.add(value);
+      offset = endOffset;
+    }
+    return offset == text.length() ? values : null;
+  }
+
+  private static @Nullable ByteString unescapeField(String text) {
+    if (text.equals(ORDERED_EMPTY_FIELD)) {
+      return ByteString.EMPTY;
+    }
+    return text.replace(ORDERED_ZERO_BYTE, "").contains("\0")
+        ? null
+        : ByteString.copyFrom(text.replace(ORDERED_ZERO_BYTE, "\0"), ISO_8859_1);
+  }
+}

@@ -1,0 +1,2 @@
+/** Aggregate functions, whose partial states can be serialized and merged. */
+package io.froe.sql.aggregate;

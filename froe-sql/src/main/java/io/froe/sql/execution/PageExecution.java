@@ -1,0 +1,76 @@
+package io.froe.sql.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.froe.sql.plan.Operator;
+import io.froe.sql.plan.Operator.Limit;
+import io.froe.sql.plan.QueryPlan;
+import io.froe.sql.plan.TableScan;
+import io.froe.sql.value.QueryMeter;
+import io.froe.sql.value.ValueWriter;
+import java.util.List;
+
+/** Applies the owners' part of a plan to the rows of one page. Not thread-safe. */
+public final class PageExecution {
+  private final QueryPlan plan;
+  private final QueryMeter meter;
+  private final RowBuilder rowBuilder;
+  private final ValueWriter writer;
+  private final List<Stage> stages;
+  private final long planRetainedBytes;
+  private final long planTemporaryBytes;
+
+  public PageExecution(QueryPlan plan, QueryMeter meter) {
+    this.plan = plan;
+    this.meter = meter;
+    TableScan scan = requireNonNull(plan.scan());
+    rowBuilder = new RowBuilder(scan, meter);
+    writer = new ValueWriter(meter);
+    // Only the merging server knows which rows an OFFSET skips.
+    List<Operator> operators =
+        plan.ownerOperators().stream()
+            .map(
+                operator ->
+                    operator instanceof Limit limit
+                        ? new Limit(0, Math.max(1, limit.endIndex()))
+                        : operator)
+            .toList();
+    stages = Stages.createStages(operators, scan.layout().getColumnTypes(), this::writeRow, meter);
+    planRetainedBytes = meter.getRetainedBytes();
+    planTemporaryBytes = meter.getTemporaryBytes();
+  }
+
+  /** Returns the receiver of the current row's cells. */
+  public RowBuilder getRowBuilder() {
+    return rowBuilder;
+  }
+
+  /** Processes the current row. Returns false if the page alone satisfies the query's LIMIT. */
+  public boolean finishRow(ByteString key) {
+    Object[] row = rowBuilder.finishRow(key);
+    boolean needsMoreRows = row == null || stages.get(0).addRow(row);
+    meter.resetTemporaryBytes(planTemporaryBytes);
+    return needsMoreRows;
+  }
+
+  /** Returns the heap of the page's result so far. */
+  public long getResultBytes() {
+    return meter.getRetainedBytes() - planRetainedBytes;
+  }
+
+  /** Returns the input of {@link MergeExecution#addPage} for the finished rows. */
+  public ByteString finishPage() {
+    if (plan.hasPartialAggregate()) {
+      stages.forEach(stage -> stage.writeState(writer));
+    } else {
+      stages.forEach(Stage::finishInput);
+    }
+    return writer.finishOutput();
+  }
+
+  private boolean writeRow(Object[] row) {
+    writer.writeRow(row);
+    return true;
+  }
+}

@@ -1,0 +1,95 @@
+package io.froe.sql.function;
+
+import static io.froe.sql.value.SqlType.BYTES;
+import static io.froe.sql.value.SqlType.FLOAT32;
+import static io.froe.sql.value.SqlType.FLOAT64;
+import static io.froe.sql.value.SqlType.INT64;
+import static io.froe.sql.value.SqlType.STRING;
+
+import com.google.protobuf.ByteString;
+import io.froe.sql.value.QueryException;
+import io.froe.sql.value.QueryMeter;
+import io.froe.sql.value.SqlType;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Function;
+
+/** Functions that decode the bytes of cells. */
+final class EncodingFunctions {
+  private EncodingFunctions() {}
+
+  static void addFunctions(FunctionCatalog catalog) {
+    catalog.addUnary(
+        "TO_INT64", BYTES, INT64, (ByteString bytes) -> decodeBigEndian(bytes, Long.BYTES));
+    catalog.addUnary(
+        "TO_FLOAT64",
+        BYTES,
+        FLOAT64,
+        (ByteString bytes) -> Double.longBitsToDouble(decodeBigEndian(bytes, Long.BYTES)));
+    catalog.addUnary(
+        "TO_FLOAT32",
+        BYTES,
+        FLOAT32,
+        (ByteString bytes) ->
+            (double) Float.intBitsToFloat((int) decodeBigEndian(bytes, Float.BYTES)));
+    catalog.addUnary("SAFE_CONVERT_BYTES_TO_STRING", BYTES, STRING, ByteString::toStringUtf8);
+    addTextEncoding(
+        catalog,
+        "HEX",
+        HexFormat.of()::formatHex,
+        text -> HexFormat.of().parseHex(text.length() % 2 == 0 ? text : "0" + text));
+    addTextEncoding(
+        catalog, "BASE64", Base64.getEncoder()::encodeToString, Base64.getDecoder()::decode);
+    for (SqlType type : List.of(STRING, BYTES)) {
+      catalog.addWithDefault(
+          "JSON_VALUE", "$", new Overload(List.of(type, STRING), STRING, JsonValueEvaluator::new));
+    }
+  }
+
+  private static void addTextEncoding(
+      FunctionCatalog catalog,
+      String name,
+      Function<byte[], String> encoder,
+      Function<String, byte[]> decoder) {
+    catalog.addOverload(
+        "TO_" + name,
+        Overload.createStrict(
+            List.of(BYTES),
+            STRING,
+            (values, meter) -> {
+              meter.allocateBytes(3 * QueryMeter.estimateShallowBytes(values[0]));
+              return encoder.apply(((ByteString) values[0]).toByteArray());
+            }));
+    catalog.addUnary(
+        "FROM_" + name,
+        STRING,
+        BYTES,
+        (String text) -> {
+          try {
+            return ByteString.copyFrom(decoder.apply(text));
+          } catch (IllegalArgumentException e) {
+            throw QueryException.createEvaluationError(
+                "cannot decode " + ValueText.formatLiteral(STRING, text) + " as " + name);
+          }
+        });
+  }
+
+  private static long decodeBigEndian(ByteString bytes, int expectedLength) {
+    if (bytes.size() != expectedLength) {
+      throw QueryException.createEvaluationError(
+          "the value "
+              + ValueText.formatLiteral(BYTES, bytes)
+              + " has "
+              + bytes.size()
+              + " bytes, expected a big-endian number of "
+              + expectedLength
+              + "; decode text with CAST(CAST(x AS STRING) AS FLOAT64)");
+    }
+    long word = 0;
+    for (int index = 0; index < expectedLength; index++) {
+      word = (word << Byte.SIZE) | (bytes.byteAt(index) & 0xff);
+    }
+    return word;
+  }
+}

@@ -1,0 +1,2 @@
+/** Scalar functions and operators: their signatures and their evaluation. */
+package io.froe.sql.function;

@@ -1,0 +1,21 @@
+package io.froe.sql.plan;
+
+import io.froe.protocol.KeyInterval;
+import java.util.List;
+
+/**
+ * What a query reads. The operators still apply every condition from which it was derived.
+ *
+ * @param intervals disjoint, in scan order
+ * @param keyConditions conditions on the table's key columns that every row of the result satisfies
+ * @param usage the parts of the table's columns that the operators use
+ * @param needsEveryRow whether a row matters even if it has no cell in the used columns
+ */
+public record TableScan(
+    TableLayout layout,
+    List<KeyInterval> intervals,
+    boolean isReversed,
+    List<Expression> keyConditions,
+    CellBounds bounds,
+    ColumnUsage usage,
+    boolean needsEveryRow) {}
