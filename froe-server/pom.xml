@@ -23,6 +23,10 @@
       <artifactId>froe-client</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.froe</groupId>
+      <artifactId>froe-sql</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.grpc</groupId>
       <artifactId>grpc-services</artifactId>
     </dependency>

@@ -21,6 +21,7 @@ import io.froe.cli.data.SetCommand;
 import io.froe.cli.data.TableCommand;
 import io.froe.cli.deploy.DeployCommand;
 import io.froe.cli.log.LogCommand;
+import io.froe.cli.query.QueryCommand;
 import io.froe.cli.transfer.ExportCommand;
 import io.froe.cli.transfer.ImportCommand;
 import io.froe.daemon.config.Role;
@@ -134,6 +135,7 @@ public final class Main {
     factories.put("set", SetCommand::new);
     factories.put("read", ReadCommand::new);
     factories.put("count", CountCommand::new);
+    factories.put("query", QueryCommand::new);
     factories.put("delete", DeleteCommand::new);
     factories.put("import", ImportCommand::new);
     factories.put("export", ExportCommand::new);

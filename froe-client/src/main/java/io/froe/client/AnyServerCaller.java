@@ -1,5 +1,6 @@
 package io.froe.client;
 
+import com.google.bigtable.v2.ExecuteQueryRequest;
 import com.google.rpc.Code;
 import io.froe.client.routing.RoutingPoller;
 import io.froe.client.status.FroeException;
@@ -91,6 +92,11 @@ final class AnyServerCaller {
         });
   }
 
+  QueryScanner createQueryScanner(ExecuteQueryRequest request, long timeoutNanos) {
+    return new QueryScanner(
+        environment, transport, poller, () -> createDelay(RETRY_DELAY), request, timeoutNanos);
+  }
+
   /** Ends the delays, whose timers a closed environment would never run. */
   void close() {
     pendingDelays.forEach(delay -> delay.complete(null));
@@ -110,8 +116,7 @@ final class AnyServerCaller {
     return Duration.ofNanos(deadlineNanos - environment.getMonotonicNanos());
   }
 
-  private static FroeException convertFailure(
-      String endpoint, Throwable failure, boolean isIdempotent) {
+  static FroeException convertFailure(String endpoint, Throwable failure, boolean isIdempotent) {
     if (Refusals.isConnectFailure(failure)) {
       return new FroeException(Code.UNAVAILABLE, "cannot connect to endpoint=" + endpoint);
     }

@@ -14,6 +14,7 @@ import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest;
 import com.google.bigtable.admin.v2.Table;
 import com.google.bigtable.v2.CheckAndMutateRowRequest;
 import com.google.bigtable.v2.CheckAndMutateRowResponse;
+import com.google.bigtable.v2.ExecuteQueryRequest;
 import com.google.bigtable.v2.MutateRowRequest;
 import com.google.bigtable.v2.MutateRowsRequest;
 import com.google.bigtable.v2.ReadModifyWriteRowRequest;
@@ -43,6 +44,7 @@ import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -234,6 +236,29 @@ public final class FroeClient implements AutoCloseable {
   /** Starts a scan. The timeout applies to each page. */
   public RowScanner scanRows(ReadRowsRequest request) {
     return new RowScanner(dispatcher, request, this::computeDeadline);
+  }
+
+  /**
+   * Runs a SQL query, and returns its whole result. {@link #scanQuery} suits large results.
+   *
+   * @param instanceName has the form {@code projects/P/instances/I}
+   * @param parameters see {@link QueryValues#encodeParameter}
+   */
+  public CompletableFuture<QueryResult> executeQuery(
+      String instanceName, String sql, Map<String, ?> parameters) {
+    return scanQuery(instanceName, sql, parameters).readAllRows();
+  }
+
+  /**
+   * Like {@link #executeQuery}, in batches. The timeout applies to each wait for a server's answer.
+   */
+  @SuppressWarnings("deprecation") // The query field saves the round trip of PrepareQuery.
+  public QueryScanner scanQuery(String instanceName, String sql, Map<String, ?> parameters) {
+    ExecuteQueryRequest.Builder request =
+        ExecuteQueryRequest.newBuilder().setInstanceName(instanceName).setQuery(sql);
+    parameters.forEach(
+        (name, value) -> request.putParams(name, QueryValues.encodeParameter(value)));
+    return anyServerCaller.createQueryScanner(request.build(), timeoutNanos);
   }
 
   public CompletableFuture<Table> createTable(CreateTableRequest request) {

@@ -1,5 +1,7 @@
 package io.froe.cli.data;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.bigtable.admin.v2.CreateTableRequest;
 import com.google.bigtable.admin.v2.UpdateTableRequest;
 import com.google.protobuf.ByteString;
@@ -48,6 +50,7 @@ public final class TableCommand {
               description = "A column family, to which the limits below apply. Repeatable.")
           @Nullable List<String> families,
       @Mixin FamilyOptions familyOptions,
+      @Mixin KeyFieldOptions keyFields,
       @Option(names = "--split", paramLabel = "KEY", description = "Start of a range. Repeatable.")
           @Nullable List<ByteString> splitKeys,
       @Option(names = "--deletion-protection", description = "As `table protect` does.")
@@ -60,6 +63,7 @@ public final class TableCommand {
             .setParent(parsedName.parent())
             .setTableId(parsedName.tableId());
     request.getTableBuilder().setDeletionProtection(isProtected);
+    keyFields.applySchema(request.getTableBuilder());
     for (String family : Objects.requireNonNullElse(families, List.<String>of())) {
       request.getTableBuilder().putColumnFamilies(family, familyOptions.buildFamily());
     }
@@ -117,6 +121,32 @@ public final class TableCommand {
     request.getUpdateMaskBuilder().addPaths("deletion_protection");
     String name = table.callAdmin(stub -> stub.updateTable(request.build())).getTable().getName();
     System.out.println(name + (cancel ? " can be deleted." : " is protected from deletion."));
+  }
+
+  @Command(
+      name = "set-key-fields",
+      description =
+          "Name the fields of a table's row keys for queries. To change them, remove them first.",
+      footer = {
+        "  froe table set-key-fields samples --key-fields site,device,day",
+        "  froe table set-key-fields samples --remove"
+      })
+  void setKeyFields(
+      @Mixin TableOptions table,
+      @Mixin KeyFieldOptions keyFields,
+      @Option(names = "--remove", description = "Remove the fields; queries that use them fail.")
+          boolean isRemoval)
+      throws IOException {
+    UpdateTableRequest.Builder request =
+        UpdateTableRequest.newBuilder().setIgnoreWarnings(isRemoval);
+    keyFields.applySchema(request.getTableBuilder().setName(table.getName()));
+    checkArgument(
+        request.getTable().hasRowKeySchema() != isRemoval,
+        "expected either --key-fields or --remove");
+    request.getUpdateMaskBuilder().addPaths("row_key_schema");
+    System.out.println(
+        "Updated "
+            + table.callAdmin(stub -> stub.updateTable(request.build())).getTable().getName());
   }
 
   @Command(
@@ -213,6 +243,10 @@ public final class TableCommand {
   }
 
   private Report describeTable(TableDescriptor table) {
+    List<String> keyFields =
+        table.getRowKeySchema().getFieldsList().stream()
+            .map(field -> field.getFieldName())
+            .toList();
     List<String> families =
         table.getFamiliesList().stream().map(FamilyDescriptor::getName).toList();
     return new Report()
@@ -220,6 +254,8 @@ public final class TableCommand {
         .addField("table_id", table.getId())
         .addJsonField("families", families)
         .addTextField("families", String.join(",", families))
+        .addJsonField("key_fields", keyFields)
+        .addTextField("key_fields", String.join(",", keyFields))
         .addField("deletion_protection", table.getDeletionProtection());
   }
 }

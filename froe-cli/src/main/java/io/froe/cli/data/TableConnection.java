@@ -66,8 +66,8 @@ public final class TableConnection implements AutoCloseable {
     }
   }
 
-  static List<TableDescriptor> findTables(FroeClient client, String name, boolean needsConfirmation)
-      throws IOException {
+  public static List<TableDescriptor> findTables(
+      FroeClient client, String name, boolean needsConfirmation) throws IOException {
     return listTables(client, needsConfirmation).stream()
         .filter(
             table -> table.getName().equals(name) || table.getName().endsWith("/tables/" + name))
@@ -93,7 +93,7 @@ public final class TableConnection implements AutoCloseable {
   }
 
   /** Fails at once if nothing listens, whereas the client would retry until its timeout. */
-  static FroeClient createClient(ConnectionOptions connection) throws IOException {
+  public static FroeClient createClient(ConnectionOptions connection) throws IOException {
     List<String> endpoints = connection.getEndpoints();
     if (endpoints.stream().map(HostAndPort::fromString).noneMatch(Ports::isListening)) {
       throw new FroeException(

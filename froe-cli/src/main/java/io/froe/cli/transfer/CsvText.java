@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
  * Converts between CSV fields and bytes. A field that a spreadsheet would run as a formula is
  * written after an apostrophe, which the import removes again.
  */
-final class CsvText {
+public final class CsvText {
   private static final Pattern FORMULA = Pattern.compile("'*+[=+\\-@\t\r].*", Pattern.DOTALL);
   private static final Pattern NUMBER =
       Pattern.compile("[+-][0-9]*+\\.?[0-9]*+((?<=[0-9]\\.?)[eE][+-]?[0-9]+)?");
@@ -21,7 +21,10 @@ final class CsvText {
           "row '%s' holds bytes that are not UTF-8, which CSV cannot store; use --format jsonl"
               .formatted(ByteText.formatBytes(rowKey)));
     }
-    String text = bytes.toStringUtf8();
+    return escapeFormula(bytes.toStringUtf8());
+  }
+
+  public static String escapeFormula(String text) {
     return needsApostrophe(text) ? "'" + text : text;
   }
 

@@ -109,6 +109,14 @@ public final class RoutingPoller implements RoutingSource, AutoCloseable {
     };
   }
 
+  /** Returns whether a former source of routes is not a live server. */
+  public boolean hasServerLeft(String endpoint) {
+    return !endpoint.equals(sourceEndpoint)
+        && routingTable.getVersion() != null
+        && routingTable.getServers().stream()
+            .noneMatch(server -> server.getEndpoint().equals(endpoint));
+  }
+
   public boolean isClosed() {
     return isClosed;
   }

@@ -10,15 +10,21 @@ import com.google.bigtable.v2.RowSet;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
 import com.google.rpc.Code;
+import io.froe.client.routing.TableRoutes;
 import io.froe.client.status.FroeException;
 import io.froe.protocol.KeyInterval;
+import io.froe.protocol.RangeRoute;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Arithmetic on half-open intervals of row keys. */
 public final class KeyIntervals {
+  private static final int MAX_INTERVALS_PER_REQUEST = 1024;
+
   private KeyIntervals() {}
 
   public static KeyInterval createSingleRow(ByteString key) {
@@ -88,6 +94,46 @@ public final class KeyIntervals {
       }
     }
     return merged;
+  }
+
+  /** Returns what is left of {@code intervals} after a page with {@code resumeKey}. */
+  public static List<KeyInterval> clipRemainders(
+      List<KeyInterval> intervals, ByteString resumeKey, boolean isReversed) {
+    return resumeKey.isEmpty()
+        ? List.of()
+        : intervals.stream()
+            .map(interval -> clipRemainder(interval, resumeKey, isReversed))
+            .filter(Objects::nonNull)
+            .toList();
+  }
+
+  /**
+   * Removes and returns the intervals that lie in the first range of a scan. The owner corrects a
+   * stale boundary.
+   */
+  public static List<KeyInterval> takeFirstRange(
+      Deque<KeyInterval> queue, @Nullable TableRoutes table, boolean isReversed) {
+    RangeRoute route = table == null ? null : table.findFirstRoute(queue.element(), isReversed);
+    ByteString start = route == null ? ByteString.EMPTY : route.getStartKey();
+    ByteString end = route == null ? ByteString.EMPTY : route.getEndKey();
+    ByteString boundary = isReversed ? start : end;
+    List<KeyInterval> intervals = new ArrayList<>();
+    while (!queue.isEmpty() && intervals.size() < MAX_INTERVALS_PER_REQUEST) {
+      KeyInterval interval = queue.remove();
+      KeyInterval outside =
+          boundary.isEmpty() ? null : clipRemainder(interval, boundary, isReversed);
+      KeyInterval inside = outside == null ? null : clipRemainder(interval, boundary, !isReversed);
+      if (outside == null || (inside == null && intervals.isEmpty())) {
+        intervals.add(interval);
+        continue;
+      }
+      if (inside != null) {
+        intervals.add(inside);
+      }
+      queue.addFirst(outside);
+      break;
+    }
+    return intervals;
   }
 
   private static KeyInterval convertRange(RowRange range) throws FroeException {

@@ -1,11 +1,8 @@
 package io.froe.client.scan;
 
-import static io.froe.client.scan.KeyIntervals.clipRemainder;
-
 import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
-import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
 import io.froe.client.dispatch.Dispatcher;
 import io.froe.client.routing.TableRoutes;
@@ -13,16 +10,13 @@ import io.froe.client.status.FroeException;
 import io.froe.protocol.KeyInterval;
 import io.froe.protocol.RangeRequest;
 import io.froe.protocol.RangeResponse;
-import io.froe.protocol.RangeRoute;
 import io.froe.protocol.ScanPage;
 import io.froe.protocol.ScanRequest;
 import io.froe.runtime.Failures;
 import io.froe.runtime.memory.MemoryBudget;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -42,7 +36,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Not thread-safe: the next call may start when the previous future has completed.
  */
 public final class PageScanner {
-  private static final int MAX_INTERVALS_PER_SEGMENT = 1024;
   private static final int MAX_SEGMENTS_AHEAD = 16;
   // The segments of one long interval fill their pages; those of many intervals usually do not.
   private static final int MIN_SEGMENTS_AHEAD = 2;
@@ -215,13 +208,9 @@ public final class PageScanner {
     List<KeyInterval> intervals = queue.remove().intervals;
     remainingRowCount -= page.getRowCount();
     List<KeyInterval> remainder =
-        remainingRowCount <= 0 || page.getResumeKey().isEmpty()
+        remainingRowCount <= 0
             ? List.of()
-            : intervals.stream()
-                .map(
-                    interval -> clipRemainder(interval, page.getResumeKey(), request.getReversed()))
-                .filter(Objects::nonNull)
-                .toList();
+            : KeyIntervals.clipRemainders(intervals, page.getResumeKey(), request.getReversed());
     if (remainder.isEmpty()) {
       if (cutter != null) {
         cutter.recordSlice(page.getRowCount());
@@ -253,39 +242,11 @@ public final class PageScanner {
     while (remainingRowCount > 0
         && getPrefetchedPageCount() < maxSegmentCount
         && !unstartedIntervals.isEmpty()) {
-      segments.add(requestPage(takeSegmentIntervals()));
+      TableRoutes table = dispatcher.getRoutingTable().findTable(request.getTableName());
+      segments.add(
+          requestPage(
+              KeyIntervals.takeFirstRange(unstartedIntervals, table, request.getReversed())));
     }
-  }
-
-  /** Takes the intervals that lie in the next range. The owner corrects a stale boundary. */
-  private List<KeyInterval> takeSegmentIntervals() {
-    RangeRoute route = findRoute(unstartedIntervals.element());
-    ByteString start = route == null ? ByteString.EMPTY : route.getStartKey();
-    ByteString end = route == null ? ByteString.EMPTY : route.getEndKey();
-    ByteString boundary = request.getReversed() ? start : end;
-    List<KeyInterval> intervals = new ArrayList<>();
-    while (!unstartedIntervals.isEmpty() && intervals.size() < MAX_INTERVALS_PER_SEGMENT) {
-      KeyInterval interval = unstartedIntervals.remove();
-      KeyInterval outside =
-          boundary.isEmpty() ? null : clipRemainder(interval, boundary, request.getReversed());
-      KeyInterval inside =
-          outside == null ? null : clipRemainder(interval, boundary, !request.getReversed());
-      if (outside == null || (inside == null && intervals.isEmpty())) {
-        intervals.add(interval);
-        continue;
-      }
-      if (inside != null) {
-        intervals.add(inside);
-      }
-      unstartedIntervals.addFirst(outside);
-      break;
-    }
-    return intervals;
-  }
-
-  private @Nullable RangeRoute findRoute(KeyInterval interval) {
-    TableRoutes table = dispatcher.getRoutingTable().findTable(request.getTableName());
-    return table == null ? null : table.findFirstRoute(interval, request.getReversed());
   }
 
   private Segment requestPage(List<KeyInterval> intervals) {

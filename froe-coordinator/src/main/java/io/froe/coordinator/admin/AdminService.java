@@ -121,10 +121,14 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
 
   @Override
   public void updateTable(UpdateTableRequest request, StreamObserver<TableChange> observer) {
+    BooleanSupplier hasEnded = watchCall();
     runChange(
         observer,
         request.getTable().getName(),
-        term -> completedFuture(term.tables().updateTable(request)));
+        term ->
+            request.getUpdateMask().getPathsList().contains("row_key_schema")
+                ? term.tables().updateKeySchema(request, hasEnded)
+                : completedFuture(term.tables().updateTable(request)));
   }
 
   @Override

@@ -196,6 +196,20 @@ public final class TableAdmin {
         isCancelled);
   }
 
+  /** Changes the row key schema, which the next query must see on any server. */
+  CompletableFuture<TableChange> updateKeySchema(
+      UpdateTableRequest request, BooleanSupplier isCancelled) {
+    return changes.applyChange(
+        () -> {
+          TableDescriptor table =
+              TableDecisions.decideUpdate(
+                  TableDecisions.resolveTable(catalog, request.getTable().getName()), request);
+          routingLimit.checkModification(table);
+          return new Decision(table, CatalogRecord.newBuilder().setTableChanged(table));
+        },
+        isCancelled);
+  }
+
   /** Needs no suspension, because no read or write depends on deletion protection. */
   TableChange updateTable(UpdateTableRequest request) {
     TableDescriptor table =

@@ -107,6 +107,7 @@ final class FamilyEditor {
    * ruleEndMicros} is asked only if a max-age rule is replaced, and may reject the request.
    */
   TableDescriptor buildDescriptor(long nextEpoch, LongSupplier ruleEndMicros) {
+    KeySchemaRules.checkSchema(original, familiesByName.keySet());
     long version = original.getSchemaVersion() + 1;
     for (FamilyDescriptor before : original.getFamiliesList()) {
       FamilyDescriptor after = familiesByName.get(before.getName());

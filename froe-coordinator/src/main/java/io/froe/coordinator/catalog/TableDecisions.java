@@ -114,7 +114,7 @@ public final class TableDecisions {
         "Froe has no change streams and no automated backups");
     FamilyEditor editor =
         new FamilyEditor(
-            TableDescriptor.newBuilder()
+            KeySchemaRules.copySchema(table, TableDescriptor.newBuilder())
                 .setId(catalog.nextTableId)
                 .setName(name)
                 .setPredecessorDeletionMicros(catalog.tableDeletions.findDeletionMicros(name))
@@ -164,17 +164,20 @@ public final class TableDecisions {
   public static TableDescriptor decideUpdate(CatalogTable table, UpdateTableRequest request) {
     List<String> paths = request.getUpdateMask().getPathsList();
     checkRequest(!paths.isEmpty(), INVALID_ARGUMENT, "update_mask is empty");
+    TableDescriptor.Builder update = table.getDescriptor().toBuilder();
     for (String path : paths) {
-      checkRequest(
-          path.equals("deletion_protection"),
-          UNIMPLEMENTED,
-          "update_mask has path=%s, but only deletion_protection can be updated",
-          shortenName(path));
+      switch (path) {
+        case "deletion_protection" ->
+            update.setDeletionProtection(request.getTable().getDeletionProtection());
+        case "row_key_schema" -> KeySchemaRules.updateSchema(request, update);
+        default ->
+            throw createError(
+                UNIMPLEMENTED,
+                "update_mask has path=%s, but only deletion_protection and row_key_schema can be updated",
+                shortenName(path));
+      }
     }
-    return table.getDescriptor().toBuilder()
-        .setSchemaVersion(table.getDescriptor().getSchemaVersion() + 1)
-        .setDeletionProtection(request.getTable().getDeletionProtection())
-        .build();
+    return update.setSchemaVersion(update.getSchemaVersion() + 1).build();
   }
 
   public static void checkDeletable(CatalogTable table) {

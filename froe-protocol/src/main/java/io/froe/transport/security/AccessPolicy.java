@@ -30,6 +30,8 @@ public final class AccessPolicy {
           switch (name) {
             case "ReadRows",
                 "SampleRowKeys",
+                "PrepareQuery",
+                "ExecuteQuery",
                 "PingAndWarm",
                 "GetClientConfiguration",
                 "ReadPage",

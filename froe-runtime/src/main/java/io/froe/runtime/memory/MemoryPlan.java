@@ -99,6 +99,7 @@ public final class MemoryPlan {
           createElasticShare(0.002, settings.get(MemorySettings.BACK_PRESSURE_FRACTION));
       case UNSENT_PAGES -> createElasticShare(0, settings.get(MemorySettings.SCAN_FRACTION));
       case PREFETCHED_PAGES -> createElasticShare(0, 0.04);
+      case QUERIES -> createElasticShare(0, settings.get(MemorySettings.QUERY_FRACTION));
       case LARGE_ROWS -> createLargeArrayShare(0.008);
       case THREAD_BUFFERS -> createFixedShare(0.03);
     };

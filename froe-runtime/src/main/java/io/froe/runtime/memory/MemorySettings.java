@@ -63,6 +63,12 @@ public final class MemorySettings {
           0.02,
           "writes that wait while this server is overloaded, and separately for reads that wait for"
               + " its read lease.");
+  public static final Setting<Double> QUERY_FRACTION =
+      Setting.defineDouble(
+          "query.memory-fraction",
+          0.2,
+          "Part of the planned heap for the groups and sorted rows of the SQL queries that a server receives.");
+
   public static final Setting<Double> SCAN_FRACTION =
       Setting.defineDouble(
           "api.scan-memory-fraction",

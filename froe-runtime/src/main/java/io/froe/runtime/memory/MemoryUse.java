@@ -36,6 +36,8 @@ public enum MemoryUse {
   UNSENT_PAGES,
   /** Pages that were read ahead of a scan, and parts of pages that wait for a thread. */
   PREFETCHED_PAGES,
+  /** The groups, sorted rows and pages of the SQL queries that this server merges. */
+  QUERIES,
   /** What running reads, splits and replays need beyond their threads' buffers. */
   LARGE_ROWS,
   /** The pages, blocks and read-ahead of the threads that read, flush and compact. */

@@ -285,6 +285,9 @@ public final class TableAdminService extends BigtableTableAdminGrpc.BigtableTabl
       }
       table.putColumnFamilies(family.getName(), columnFamily.build());
     }
+    if (descriptor.hasRowKeySchema()) {
+      table.setRowKeySchema(descriptor.getRowKeySchema());
+    }
     if (descriptor.hasRestoreInfo()) {
       table.setRestoreInfo(descriptor.getRestoreInfo());
     }

@@ -16,6 +16,7 @@ import io.froe.server.api.bigtable.UnsupportedCalls;
 import io.froe.server.api.metrics.RequestMetrics;
 import io.froe.server.api.stream.StalledScans;
 import io.froe.server.hosting.RangeHost;
+import io.froe.server.query.QueryService;
 import io.froe.server.routing.CoordinatorRoutes;
 import io.froe.server.routing.RoutingService;
 import io.froe.server.rpc.DirectService;
@@ -79,7 +80,14 @@ public final class DataApi {
                         connection, host.getRangeContext().getLog(), host.getIncarnation()));
     CallDeadlines deadlines = new CallDeadlines(environment, settings.get(ClientSettings.TIMEOUT));
     BigtableService bigtableService =
-        new BigtableService(environment, dispatcher, deadlines, stalledScans, memory);
+        new BigtableService(
+            environment,
+            dispatcher,
+            deadlines,
+            new QueryService(
+                environment, settings, dispatcher, host.getRangeContext(), stalledScans),
+            stalledScans,
+            memory);
     RoutingService routingService = new RoutingService(environment, routingTable, routes);
     routingService.start();
     registerGauge(environment, "froe.api.forwarded.bytes", dispatcher::getBufferedBytes);

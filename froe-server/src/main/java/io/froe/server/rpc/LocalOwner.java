@@ -34,6 +34,7 @@ import io.froe.server.api.stream.StalledScans;
 import io.froe.server.filter.CompiledFilter;
 import io.froe.server.hosting.RangeHost;
 import io.froe.server.read.PageReader;
+import io.froe.server.read.QueryPageReader;
 import io.froe.server.scheduling.ApiSettings;
 import io.froe.server.scheduling.Rejections;
 import io.froe.server.scheduling.RequestScheduler;
@@ -42,6 +43,7 @@ import io.froe.server.write.DropLimiter;
 import io.froe.server.write.RequestValidity;
 import io.froe.server.write.WriteRowsHandler;
 import io.froe.server.write.WriteTokens;
+import io.froe.sql.api.QueryCompiler;
 import io.froe.storage.cell.ReadMode;
 import io.froe.storage.edit.ApiLimits;
 import io.froe.storage.edit.InvalidRequestException;
@@ -79,6 +81,7 @@ public final class LocalOwner implements OwnerConnection {
   private final RoutingTable routingTable;
   private final StalledScans stalledScans;
   private final PageReader.Limits pageLimits;
+  private final QueryCompiler queryCompiler = new QueryCompiler();
   private final RequestScheduler scheduler;
   private final BackPressure backPressure;
   private final DropLimiter dropLimiter;
@@ -257,6 +260,20 @@ public final class LocalOwner implements OwnerConnection {
 
   private CompletableFuture<RangeResponse> scheduleRead(
       Range range, RangeRequest request, BooleanSupplier isCancelled, boolean readsLargeRows) {
+    if (request.getScan().hasQuery()) {
+      return scheduler.runRequest(
+          range,
+          request,
+          isCancelled,
+          readsLargeRows,
+          budget ->
+              checkReadLease(
+                  RangeResponse.newBuilder()
+                      .setPage(
+                          new QueryPageReader(environment, pageLimits, range, budget)
+                              .readPage(request.getScan(), queryCompiler))
+                      .build()));
+    }
     PageReader reader = new PageReader(environment, pageLimits, range, request.getScan());
     return scheduler.runRequest(
         range,

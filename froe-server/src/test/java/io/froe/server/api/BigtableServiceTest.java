@@ -14,12 +14,12 @@ import static org.assertj.core.api.Assertions.tuple;
 import com.google.bigtable.admin.v2.DropRowRangeRequest;
 import com.google.bigtable.v2.BigtableGrpc;
 import com.google.bigtable.v2.CheckAndMutateRowRequest;
-import com.google.bigtable.v2.ExecuteQueryRequest;
 import com.google.bigtable.v2.Idempotency;
 import com.google.bigtable.v2.MutateRowRequest;
 import com.google.bigtable.v2.MutateRowsRequest;
 import com.google.bigtable.v2.MutateRowsResponse;
 import com.google.bigtable.v2.Mutation;
+import com.google.bigtable.v2.ReadChangeStreamRequest;
 import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.bigtable.v2.ReadRowsResponse;
 import com.google.bigtable.v2.ReadRowsResponse.CellChunk;
@@ -637,8 +637,9 @@ final class BigtableServiceTest {
             FULL_SCAN.toBuilder().setAuthorizedViewName("v").build()),
         "UNIMPLEMENTED: Froe does not implement views");
     assertRefusal(
-        executeCall(BigtableGrpc.getExecuteQueryMethod(), ExecuteQueryRequest.getDefaultInstance()),
-        "UNIMPLEMENTED: google.bigtable.v2.Bigtable/ExecuteQuery is a Cloud Bigtable feature");
+        executeCall(
+            BigtableGrpc.getReadChangeStreamMethod(), ReadChangeStreamRequest.getDefaultInstance()),
+        "UNIMPLEMENTED: google.bigtable.v2.Bigtable/ReadChangeStream is a Cloud Bigtable feature");
   }
 
   @Test

@@ -14,7 +14,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Reaches each row's owner through Froe's client. */
-public record DirectAccess(FroeClient client) implements TableAccess {
+public record DirectAccess(FroeClient client, boolean scansWithSql) implements TableAccess {
+  public DirectAccess(FroeClient client) {
+    this(client, false);
+  }
+
   @Override
   public String getEndpoint() {
     return "";
@@ -53,6 +57,8 @@ public record DirectAccess(FroeClient client) implements TableAccess {
           .readRow(request.getTableName(), request.getRows().getRowKeys(0))
           .thenApply(row -> row.stream().toList());
     }
-    return client.readRows(request);
+    return scansWithSql && client.getRoutingTable().getClusterVersion().isFinalized()
+        ? SqlScans.readRows(client, request)
+        : client.readRows(request);
   }
 }

@@ -19,6 +19,7 @@ import com.google.bigtable.v2.Row;
 import com.google.bigtable.v2.RowFilter;
 import com.google.bigtable.v2.Value;
 import com.google.bigtable.v2.ValueRange;
+import com.google.common.collect.ImmutableList;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
@@ -42,6 +43,8 @@ public final class RowCodec {
   private static final String STAMPED_FAMILY = "stamped";
   private static final String COUNTER_FAMILY = "counter";
   private static final String UNUSED_FAMILY = "unused";
+  static final ImmutableList<String> FAMILIES =
+      ImmutableList.of(SUM_FAMILY, FIXED_FAMILY, REWRITTEN_FAMILY, STAMPED_FAMILY, COUNTER_FAMILY);
   private static final ByteString QUALIFIER = ByteString.copyFromUtf8("v");
   private static final long FIXED_TIMESTAMP = 1000;
   private static final int SMALL_CELL_COUNT = 24;

@@ -79,7 +79,7 @@ public final class Workload implements AutoCloseable {
             List.of(
                 new DirectAccess(client.withTimeout(timeout)),
                 new DirectAccess(client.withTimeout(timeout.multipliedBy(3))),
-                new DirectAccess(tokenlessClient.withTimeout(timeout))),
+                new DirectAccess(tokenlessClient.withTimeout(timeout), /* scansWithSql= */ true)),
             servers);
     for (int index = 0; index < options.rangeCount(); index++) {
       probes.add(

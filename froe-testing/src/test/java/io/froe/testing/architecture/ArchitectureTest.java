@@ -32,6 +32,7 @@ class ArchitectureTest {
     "io.froe.logservice..",
     "io.froe.storage..",
     "io.froe.coordinator..",
+    "io.froe.sql..",
     "io.froe.server..",
     "io.froe.client.."
   };
@@ -50,6 +51,8 @@ class ArchitectureTest {
         .definedBy("io.froe.logservice..")
         .layer("log")
         .definedBy("io.froe.log..")
+        .layer("sql")
+        .definedBy("io.froe.sql..")
         .layer("storage")
         .definedBy("io.froe.storage..")
         .layer("coordinator")
@@ -78,8 +81,10 @@ class ArchitectureTest {
         .mayOnlyAccessLayers("runtime", "log")
         .whereLayer("coordinator")
         .mayOnlyAccessLayers("runtime", "transport", "log", "storage")
+        .whereLayer("sql")
+        .mayNotAccessAnyLayer()
         .whereLayer("server")
-        .mayOnlyAccessLayers("runtime", "transport", "log", "storage", "client")
+        .mayOnlyAccessLayers("sql", "runtime", "transport", "log", "storage", "client")
         .whereLayer("hdfs")
         .mayOnlyAccessLayers("runtime", "transport", "log service", "log")
         .whereLayer("daemon")

@@ -221,6 +221,34 @@ class CommandLineIT {
   }
 
   @Test
+  void printsQueryResultsInEachFormat() {
+    runCommand(
+        "table create projects/p/instances/i/tables/queried --family f --key-fields site,device ENDPOINT");
+    runCommand("set queried oslo#1 f:q==1+1 ENDPOINT");
+    runCommand("set queried oslo#2 f:r=\\x1b\\xff ENDPOINT");
+    String sql = "SELECT device, f['q'] AS q, f, -1.5 AS q FROM queried WHERE site = @site";
+    String command = "query --param site=oslo ENDPOINT --format";
+
+    assertThat(runCommand(command, "table", sql).lines())
+        .containsExactly(
+            "device  q     f              q_4",
+            "1       =1+1  {q: =1+1}      -1.5",
+            "2       NULL  {r: \\x1b\\xff}  -1.5");
+    assertThat(runCommand(command, "csv", sql).lines())
+        .hasSize(3)
+        .contains("\"1\",\"'=1+1\",\"{\"\"q\"\":\"\"=1+1\"\"}\",-1.5");
+    assertThat(runCommand(command, "csv", "SELECT NULL a, '' b, NULL c").lines())
+        .containsExactly("\"a\",\"b\",\"c\"", ",\"\",");
+    assertThat(runCommand(command, "jsonl", sql).lines())
+        .hasSize(2)
+        .contains("{\"device\":\"2\",\"q\":null,\"f\":{\"r\":\"\\\\x1b\\\\xff\"},\"q_4\":-1.5}");
+    runCommand("table set-key-fields queried --remove ENDPOINT");
+    Result refusal = executeCommand(command, "table", sql);
+    assertThat(refusal.exitCode).isEqualTo(ExitCodes.INVALID_INPUT);
+    assertThat(refusal.errors).contains("the name device is unknown", "[at 1:8]");
+  }
+
+  @Test
   void endsQuietlyWhenTheReaderOfItsOutputHasExited() throws Exception {
     runCommand("table create piped --family f ENDPOINT");
     runCommand("set piped row f:q=1 ENDPOINT");

@@ -18,6 +18,7 @@ import io.froe.runtime.Failures;
 import io.froe.runtime.Settings;
 import io.froe.runtime.process.PortRange;
 import io.froe.testing.cluster.TestClusters;
+import io.froe.testing.query.SampleTable;
 import io.grpc.reflection.v1.ServerReflectionGrpc;
 import io.grpc.reflection.v1.ServerReflectionRequest;
 import io.grpc.reflection.v1.ServerReflectionResponse;
@@ -32,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -62,6 +64,12 @@ final class GoogleClientsIT {
                 .putSetting("server.memory", "1GB")
                 .build());
     expectedScanLines = ScanTable.createTable(cluster.getServerEndpoints());
+    try (FroeClient client = FroeClient.create(cluster.getServerEndpoints())) {
+      client.createTable(SampleTable.createTableRequest().build()).join();
+      for (int index = 0; index < 200; index++) {
+        client.mutateRows(SampleTable.createWrite(index, 50)).join();
+      }
+    }
   }
 
   @AfterAll
@@ -132,6 +140,50 @@ final class GoogleClientsIT {
       try (ChildProcess program = new ChildProcess(directory, api, command, variables)) {
         assertThat(program.waitForSuccess()).isEqualTo(expectedScanLines);
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"java", "python", "node"})
+  void queryContinuesAfterDeathOfItsServer(String api) throws IOException {
+    String programs = REPOSITORY + "/froe-testing/src/test/query-programs/";
+    List<String> command =
+        new ArrayList<>(
+            switch (api) {
+              case "java" ->
+                  createJavaCommand(ClientTools.readClassPath(api), programs + "JavaQuery.java");
+              case "node" -> List.of("node", programs + "query.js");
+              default ->
+                  List.of(ClientTools.getTool("python") + "/bin/python", programs + "query.py");
+            });
+    String samples =
+        " FROM UNPACK((SELECT site, m['v'] AS v FROM samples(with_history => TRUE))) WHERE site >= @site";
+    // The padding makes the result larger than all buffers between the server and the program.
+    command.add("SELECT TO_INT64(v) AS n, '" + "x".repeat(8000) + "', _timestamp" + samples);
+    command.add(
+        "SELECT COUNT(*) AS n, AVG(TO_INT64(v)), [STRUCT(TRUE AS b)], CURRENT_DATE, NULL"
+            + samples);
+    command.add("SELECT -1 AS n, * FROM samples(with_history => TRUE) WHERE site = @site LIMIT 1");
+    command.add("SELECT 1 AS n FROM samples WHERE site < @site");
+    try (LoadBalancer balancer = startLoadBalancer();
+        ChildProcess program =
+            new ChildProcess(
+                directory,
+                api,
+                command,
+                Map.of(
+                    ENDPOINT_VARIABLE,
+                    balancer.getEndpoint(),
+                    "NODE_PATH",
+                    ClientTools.getTool("node") + "/node_modules"))) {
+      program.waitForOutput(lines -> !lines.isEmpty());
+      String server = balancer.findLatestServer();
+      cluster.killNode(server);
+      program.getInput().close();
+
+      assertThat(program.waitForSuccess().stream().map(Long::valueOf).sorted().toList())
+          .isEqualTo(LongStream.rangeClosed(-1, 10_000).boxed().toList());
+      assertThat(balancer.findLatestServer()).isNotEqualTo(server);
     }
   }
 

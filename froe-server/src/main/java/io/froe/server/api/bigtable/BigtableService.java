@@ -6,6 +6,8 @@ import com.google.bigtable.v2.BigtableGrpc;
 import com.google.bigtable.v2.CheckAndMutateRowRequest;
 import com.google.bigtable.v2.CheckAndMutateRowResponse;
 import com.google.bigtable.v2.ClientConfiguration;
+import com.google.bigtable.v2.ExecuteQueryRequest;
+import com.google.bigtable.v2.ExecuteQueryResponse;
 import com.google.bigtable.v2.GetClientConfigurationRequest;
 import com.google.bigtable.v2.MutateRowRequest;
 import com.google.bigtable.v2.MutateRowResponse;
@@ -13,6 +15,8 @@ import com.google.bigtable.v2.MutateRowsRequest;
 import com.google.bigtable.v2.MutateRowsResponse;
 import com.google.bigtable.v2.PingAndWarmRequest;
 import com.google.bigtable.v2.PingAndWarmResponse;
+import com.google.bigtable.v2.PrepareQueryRequest;
+import com.google.bigtable.v2.PrepareQueryResponse;
 import com.google.bigtable.v2.ReadModifyWriteRowRequest;
 import com.google.bigtable.v2.ReadModifyWriteRowResponse;
 import com.google.bigtable.v2.ReadRowsRequest;
@@ -35,6 +39,8 @@ import io.froe.server.api.admission.RequestAdmission;
 import io.froe.server.api.admission.RequestReservation;
 import io.froe.server.api.stream.PacedStream;
 import io.froe.server.api.stream.StalledScans;
+import io.froe.server.query.QueryCaller;
+import io.froe.server.query.QueryService;
 import io.froe.transport.Refusals;
 import io.froe.transport.RemoteCaller;
 import io.grpc.ServerInterceptors;
@@ -56,6 +62,7 @@ public final class BigtableService extends BigtableGrpc.BigtableImplBase {
   private final Environment environment;
   private final Dispatcher dispatcher;
   private final CallDeadlines deadlines;
+  private final QueryService queries;
   private final StalledScans stalledScans;
   private final MemoryBudget prefetchBudget;
   private final MemoryBudget waitBudget;
@@ -64,8 +71,10 @@ public final class BigtableService extends BigtableGrpc.BigtableImplBase {
       Environment environment,
       Dispatcher dispatcher,
       CallDeadlines deadlines,
+      QueryService queries,
       StalledScans stalledScans,
       MemoryPool memory) {
+    this.queries = queries;
     this.environment = environment;
     this.dispatcher = dispatcher;
     this.deadlines = deadlines;
@@ -80,6 +89,7 @@ public final class BigtableService extends BigtableGrpc.BigtableImplBase {
         SerializedReadRows.replaceMethod(
             UnsupportedCalls.bindService(this), this::readSerializedRows),
         new RetryMarker(environment),
+        new QueryCaller(),
         new StatusDeferrer());
   }
 
@@ -206,6 +216,18 @@ public final class BigtableService extends BigtableGrpc.BigtableImplBase {
               samples.forEach(observer::onNext);
               observer.onCompleted();
             });
+  }
+
+  @Override
+  public void prepareQuery(
+      PrepareQueryRequest request, StreamObserver<PrepareQueryResponse> observer) {
+    queries.prepareQuery(request, observer, deadlines.createSupplier());
+  }
+
+  @Override
+  public void executeQuery(
+      ExecuteQueryRequest request, StreamObserver<ExecuteQueryResponse> observer) {
+    queries.executeQuery(request, observer, deadlines.createSupplier());
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.froe.server.api.stream;
 
 import io.froe.server.api.admission.RequestReservation;
+import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import java.util.ArrayDeque;
@@ -42,6 +43,7 @@ public final class PacedStream<T> {
   private volatile boolean isFetching;
   private volatile @Nullable Batch<T> fetchedBatch;
   private volatile @Nullable Status failure;
+  private volatile @Nullable Metadata failureTrailers;
 
   private @Nullable Source<T> source; // Null once the stream has ended.
   private final Queue<T> unsentMessages = new ArrayDeque<>(2);
@@ -115,6 +117,7 @@ public final class PacedStream<T> {
               if (exception == null) {
                 fetchedBatch = batch;
               } else {
+                failureTrailers = Status.trailersFromThrowable(exception);
                 failure = Status.fromThrowable(exception);
               }
               isFetching = false;
@@ -152,7 +155,7 @@ public final class PacedStream<T> {
     if (status == null) {
       observer.onCompleted();
     } else {
-      observer.onError(status.asException());
+      observer.onError(status.asException(failureTrailers));
     }
   }
 }

@@ -1,0 +1,2 @@
+/** {@code froe query}, and its output formats. */
+package io.froe.cli.query;

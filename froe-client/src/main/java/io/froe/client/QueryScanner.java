@@ -1,0 +1,213 @@
+package io.froe.client;
+
+import com.google.bigtable.v2.BigtableGrpc;
+import com.google.bigtable.v2.ExecuteQueryRequest;
+import com.google.bigtable.v2.ExecuteQueryResponse;
+import com.google.common.base.Preconditions;
+import com.google.rpc.Code;
+import io.froe.client.routing.RoutingPoller;
+import io.froe.client.status.FroeException;
+import io.froe.runtime.Cancellable;
+import io.froe.runtime.CancellableFutures;
+import io.froe.runtime.Environment;
+import io.froe.transport.ClientTransport;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of a SQL query, in batches. If its server fails, the query continues on another,
+ * without repeating or skipping a row. Close a scanner that is not read to its end. Thread-safe,
+ * but a read may start only when the previous one has completed.
+ */
+public final class QueryScanner implements AutoCloseable {
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
+
+  private final Environment environment;
+  private final ClientTransport transport;
+  private final RoutingPoller poller;
+  private final Supplier<CompletableFuture<Void>> retryDelays;
+  private final ExecuteQueryRequest request;
+  private final long timeoutNanos;
+
+  // Guarded by this. Futures complete outside the lock.
+  private final QueryResultDecoder decoder = new QueryResultDecoder();
+  private CompletableFuture<QueryResult> read =
+      CompletableFuture.completedFuture(new QueryResult(List.of(), List.of()));
+  private @Nullable Attempt attempt;
+  private long deadlineNanos;
+
+  private boolean isComplete;
+  private boolean isClosed;
+
+  QueryScanner(
+      Environment environment,
+      ClientTransport transport,
+      RoutingPoller poller,
+      Supplier<CompletableFuture<Void>> retryDelays,
+      ExecuteQueryRequest request,
+      long timeoutNanos) {
+    this.environment = environment;
+    this.transport = transport;
+    this.poller = poller;
+    this.retryDelays = retryDelays;
+    this.request = request;
+    this.timeoutNanos = timeoutNanos;
+  }
+
+  /** Returns the next rows, or none at the end. Cancelling the future closes the scanner. */
+  public CompletableFuture<QueryResult> readNextRows() {
+    CompletableFuture<QueryResult> result = CancellableFutures.createFuture(this::close);
+    synchronized (this) {
+      Preconditions.checkState(read.isDone(), "the previous read has not completed");
+      read = result;
+      deadlineNanos = environment.getMonotonicNanos() + timeoutNanos;
+    }
+    requestResponse();
+    if (!result.isDone()) {
+      Cancellable checks = environment.scheduleRepeatedly(CHECK_INTERVAL, this::checkAttempt);
+      result.whenComplete((unused, failure) -> checks.cancel());
+    }
+    return result;
+  }
+
+  /** Stops the query on all servers. */
+  @Override
+  public void close() {
+    CompletableFuture<QueryResult> result;
+    Attempt current;
+    synchronized (this) {
+      isClosed = true;
+      result = read;
+      current = attempt;
+    }
+    result.completeExceptionally(
+        new FroeException(Code.CANCELLED, "the query or its client is closed"));
+    if (current != null) {
+      current.call.cancel("the query is closed", null);
+    }
+  }
+
+  CompletableFuture<QueryResult> readAllRows() {
+    CompletableFuture<QueryResult> result = CancellableFutures.createFuture(this::close);
+    collectRows(new ArrayList<>(), result);
+    return result;
+  }
+
+  private void collectRows(List<List<Object>> rows, CompletableFuture<QueryResult> result) {
+    readNextRows()
+        .whenComplete(
+            (batch, failure) -> {
+              if (failure != null) {
+                result.completeExceptionally(failure);
+              } else if (rows.addAll(batch.rows())) {
+                collectRows(rows, result);
+              } else {
+                result.complete(new QueryResult(batch.columns(), rows));
+              }
+            });
+  }
+
+  /** Continues the current read, in a new attempt if there is none. */
+  private void requestResponse() {
+    prepareRequest().run();
+  }
+
+  private synchronized Runnable prepareRequest() {
+    CompletableFuture<QueryResult> result = read;
+    if (isComplete) {
+      return () -> result.complete(new QueryResult(decoder.getColumns(), List.of()));
+    }
+    if (isClosed || poller.isClosed()) {
+      return this::close;
+    }
+    Attempt current = attempt == null ? new Attempt() : attempt;
+    current.isAwaited = true;
+    if (attempt == null) {
+      attempt = current;
+      current.startCall();
+    }
+    return () -> current.call.request(1);
+  }
+
+  /** A server that hangs or is cut off does not end its call. */
+  private void checkAttempt() {
+    Attempt current;
+    boolean isExpired;
+    synchronized (this) {
+      current = attempt;
+      isExpired = environment.getMonotonicNanos() - deadlineNanos >= 0;
+    }
+    if (current != null && (isExpired || poller.hasServerLeft(current.endpoint))) {
+      current.call.cancel("the server has not answered", null);
+    }
+  }
+
+  /** One ExecuteQuery call. It has at most one response requested, and only during a read. */
+  private final class Attempt extends ClientCall.Listener<ExecuteQueryResponse> {
+    final String endpoint = poller.getSourceEndpoint();
+    final ClientCall<ExecuteQueryRequest, ExecuteQueryResponse> call =
+        transport
+            .getChannel(endpoint)
+            .newCall(BigtableGrpc.getExecuteQueryMethod(), CallOptions.DEFAULT);
+    boolean isAwaited;
+
+    void startCall() {
+      call.start(this, new Metadata());
+      call.sendMessage(request.toBuilder().setResumeToken(decoder.getResumeToken()).build());
+      call.halfClose();
+    }
+
+    @Override
+    public void onMessage(ExecuteQueryResponse response) {
+      QueryResult batch;
+      CompletableFuture<QueryResult> result;
+      synchronized (QueryScanner.this) {
+        List<List<Object>> rows = decoder.addResponse(response);
+        batch = new QueryResult(decoder.getColumns(), rows);
+        result = read;
+        isAwaited = rows.isEmpty();
+        deadlineNanos = environment.getMonotonicNanos() + timeoutNanos;
+      }
+      if (batch.rows().isEmpty()) {
+        call.request(1);
+      } else {
+        result.complete(batch);
+      }
+    }
+
+    @Override
+    public void onClose(Status status, Metadata trailers) {
+      CompletableFuture<QueryResult> result;
+      boolean mayRetry;
+      synchronized (QueryScanner.this) {
+        attempt = null;
+        isComplete = status.isOk();
+        if (!isAwaited) {
+          return; // The next read repeats a failed attempt.
+        }
+        result = read;
+        mayRetry = environment.getMonotonicNanos() - deadlineNanos < 0;
+      }
+      if (status.isOk()) {
+        requestResponse();
+        return;
+      }
+      FroeException failure =
+          AnyServerCaller.convertFailure(
+              endpoint, status.asException(trailers), /* isIdempotent= */ true);
+      if (mayRetry && failure.getCode() == Code.UNAVAILABLE) {
+        retryDelays.get().thenRun(QueryScanner.this::requestResponse);
+      } else {
+        result.completeExceptionally(failure);
+      }
+    }
+  }
+}

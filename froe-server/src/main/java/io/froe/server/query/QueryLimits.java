@@ -1,0 +1,100 @@
+package io.froe.server.query;
+
+import com.google.rpc.Code;
+import io.froe.client.ClientSettings;
+import io.froe.runtime.Environment;
+import io.froe.runtime.memory.MemoryBudget;
+import io.froe.runtime.memory.MemorySettings;
+import io.froe.sql.value.QueryException;
+import io.froe.sql.value.QueryMeter;
+import java.util.function.LongSupplier;
+
+/**
+ * The memory reservation and the deadline of one call. Closing it stops the call's work.
+ * Thread-safe.
+ */
+final class QueryLimits implements QueryMeter.Limits, AutoCloseable {
+  private final Environment environment;
+  private final MemoryBudget budget;
+  private final LongSupplier deadlineSupplier;
+  private volatile long deadlineNanos;
+  private volatile boolean isClosed;
+
+  // Guarded by this.
+  private long reservedBytes;
+  private long peakBytes;
+
+  QueryLimits(Environment environment, MemoryBudget budget, LongSupplier deadlineSupplier) {
+    this.environment = environment;
+    this.budget = budget;
+    this.deadlineSupplier = deadlineSupplier;
+  }
+
+  /** Starts the timeout of one page or one computation, and returns its monotonic deadline. */
+  long renewDeadline() {
+    checkOpen();
+    deadlineNanos = deadlineSupplier.getAsLong();
+    return deadlineNanos;
+  }
+
+  @Override
+  public void consumeSteps(long stepCount) {
+    checkOpen();
+    if (environment.getMonotonicNanos() - deadlineNanos >= 0) {
+      throw new QueryException(
+          Code.DEADLINE_EXCEEDED,
+          "the query has exceeded its call's deadline, or has computed for "
+              + ClientSettings.TIMEOUT.key()
+              + " without reading a page");
+    }
+  }
+
+  @Override
+  public synchronized void reserveBytes(long byteCount) {
+    checkOpen();
+    String settingKey = MemorySettings.QUERY_FRACTION.key();
+    if (reservedBytes + byteCount > budget.getMaxBytes()) {
+      throw new QueryException(
+          Code.RESOURCE_EXHAUSTED,
+          "the query needs more than the "
+              + budget.getMaxBytes()
+              + " bytes of "
+              + settingKey
+              + "; use fewer groups, or a LIMIT with ORDER BY");
+    }
+    if (!budget.tryReserveBytes(byteCount)) {
+      throw new QueryException(
+          Code.UNAVAILABLE,
+          "the server lacks memory for the query now: " + budget + "; see " + settingKey);
+    }
+    reservedBytes += byteCount;
+    peakBytes = Math.max(peakBytes, reservedBytes);
+  }
+
+  synchronized void releaseBytes(long byteCount) {
+    if (!isClosed) {
+      budget.releaseBytes(byteCount);
+      reservedBytes -= byteCount;
+    }
+  }
+
+  long getAvailableBytes() {
+    return budget.getLimitBytes() - budget.getUsedBytes();
+  }
+
+  synchronized long getPeakBytes() {
+    return peakBytes;
+  }
+
+  @Override
+  public synchronized void close() {
+    releaseBytes(reservedBytes);
+    isClosed = true;
+  }
+
+  private void checkOpen() {
+    if (isClosed) {
+      throw new QueryException(Code.CANCELLED, "the call has ended");
+    }
+  }
+}

@@ -1,0 +1,202 @@
+package io.froe.server.query;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import io.froe.client.scan.KeyIntervals;
+import io.froe.protocol.BoundQuery;
+import io.froe.protocol.KeyInterval;
+import io.froe.protocol.RangeRequest;
+import io.froe.protocol.RangeResponse;
+import io.froe.protocol.ScanPage;
+import io.froe.protocol.ScanRequest;
+import io.froe.sql.plan.QueryPlan;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the pages of a query from several ranges at once.
+ *
+ * <p>Invariant: the unconsumed intervals of the segments are disjoint, and hold exactly the rows
+ * that no returned page has covered. A page replaces its segment's intervals by their remainder, so
+ * neither a retry nor a split or a move can repeat or skip a row.
+ *
+ * <p>Not thread-safe, except for {@link #cancelPages}.
+ */
+final class QueryPageFetcher {
+
+  /** Consecutive intervals that were in one range when their first page was requested. */
+  private static final class Segment {
+    final Queue<ScanPage> pages = new ArrayDeque<>();
+    List<KeyInterval> unconsumedIntervals;
+    List<KeyInterval> unfetchedIntervals;
+    @Nullable CompletableFuture<ScanPage> response;
+    long bufferedBytes;
+
+    Segment(List<KeyInterval> intervals) {
+      unconsumedIntervals = intervals;
+      unfetchedIntervals = intervals;
+    }
+  }
+
+  private final QueryContext context;
+  private final BoundQuery query;
+  private final QueryLimits limits;
+  private final boolean isReversed;
+  private final boolean isOrdered;
+  private final Deque<KeyInterval> unstartedIntervals;
+  private final List<Segment> segments = new ArrayList<>();
+  private final Queue<CompletableFuture<?>> pendingRequests = new ConcurrentLinkedQueue<>();
+  private volatile CompletableFuture<Void> nextArrival = new CompletableFuture<>();
+  private volatile boolean isCancelled;
+
+  /** Starts at 1 if a LIMIT may end the query, and doubles with each page. */
+  private int targetSegmentCount;
+
+  QueryPageFetcher(
+      QueryContext context,
+      BoundQuery query,
+      QueryPlan plan,
+      List<KeyInterval> intervals,
+      QueryLimits limits) {
+    this.context = context;
+    this.query = query;
+    this.limits = limits;
+    isReversed = plan.scan() != null && plan.scan().isReversed();
+    isOrdered = plan.needsOrderedPages();
+    unstartedIntervals = new ArrayDeque<>(intervals);
+    targetSegmentCount = plan.canEndEarly() ? 1 : context.getMaxParallelism();
+  }
+
+  boolean hasMorePages() {
+    return !segments.isEmpty() || !unstartedIntervals.isEmpty();
+  }
+
+  /**
+   * Returns a page, or null if none is ready before {@link #getNextArrival}. Throws the failure of
+   * a page whose turn it is.
+   */
+  @Nullable ScanPage pollPage() {
+    nextArrival = new CompletableFuture<>();
+    long affordableCount = 1 + limits.getAvailableBytes() / (4 * context.getPageBytes());
+    while (!unstartedIntervals.isEmpty()
+        && (segments.isEmpty()
+            || segments.size() < Math.min(targetSegmentCount, affordableCount))) {
+      segments.add(new Segment(takeSegmentIntervals()));
+    }
+    segments.forEach(this::advanceSegment);
+    for (Segment segment : isOrdered ? Iterables.limit(segments, 1) : segments) {
+      if (!segment.pages.isEmpty()) {
+        return consumePage(segment);
+      }
+      if (segment.response != null && segment.response.isCompletedExceptionally()) {
+        segment.response.join();
+      }
+    }
+    return null;
+  }
+
+  /** Returns a future that completes with the first response since the start of the last poll. */
+  CompletableFuture<Void> getNextArrival() {
+    return nextArrival;
+  }
+
+  /** Returns the {@code unread_bounds} of a resume token. */
+  List<ByteString> getUnreadBounds() {
+    List<ByteString> bounds = new ArrayList<>();
+    segments.forEach(
+        segment ->
+            addBounds(
+                segment.unconsumedIntervals.get(0),
+                segment.unconsumedIntervals.get(segment.unconsumedIntervals.size() - 1),
+                bounds));
+    if (!unstartedIntervals.isEmpty()) {
+      addBounds(unstartedIntervals.getFirst(), unstartedIntervals.getLast(), bounds);
+    }
+    return bounds;
+  }
+
+  void cancelPages() {
+    isCancelled = true;
+    pendingRequests.forEach(request -> request.cancel(false));
+  }
+
+  private void addBounds(KeyInterval first, KeyInterval last, List<ByteString> bounds) {
+    bounds.add((isReversed ? last : first).getStartKey());
+    bounds.add(KeyIntervals.getEndKey(isReversed ? first : last));
+  }
+
+  private void advanceSegment(Segment segment) {
+    if (segment.response != null
+        && segment.response.isDone()
+        && !segment.response.isCompletedExceptionally()) {
+      ScanPage page = segment.response.join();
+      segment.response = null;
+      segment.pages.add(page);
+      segment.bufferedBytes += page.getSerializedSize();
+      segment.unfetchedIntervals = getRemainder(segment.unfetchedIntervals, page);
+    }
+    boolean mayReadAhead = targetSegmentCount > 1 && segment.bufferedBytes < context.getPageBytes();
+    if (segment.response == null
+        && !segment.unfetchedIntervals.isEmpty()
+        && (segment.pages.isEmpty() || mayReadAhead)) {
+      segment.response = requestPage(segment.unfetchedIntervals);
+    }
+  }
+
+  private ScanPage consumePage(Segment segment) {
+    ScanPage page = segment.pages.remove();
+    segment.bufferedBytes -= page.getSerializedSize();
+    limits.releaseBytes(page.getSerializedSize());
+    segment.unconsumedIntervals = getRemainder(segment.unconsumedIntervals, page);
+    if (segment.unconsumedIntervals.isEmpty()) {
+      segments.remove(segment);
+    }
+    targetSegmentCount = Math.min(2 * targetSegmentCount, context.getMaxParallelism());
+    return page;
+  }
+
+  private List<KeyInterval> getRemainder(List<KeyInterval> intervals, ScanPage page) {
+    return KeyIntervals.clipRemainders(intervals, page.getResumeKey(), isReversed);
+  }
+
+  private List<KeyInterval> takeSegmentIntervals() {
+    return KeyIntervals.takeFirstRange(
+        unstartedIntervals,
+        context.dispatcher().getRoutingTable().findTable(query.getTable().getName()),
+        isReversed);
+  }
+
+  private CompletableFuture<ScanPage> requestPage(List<KeyInterval> intervals) {
+    RangeRequest request =
+        RangeRequest.newBuilder()
+            .setTableName(query.getTable().getName())
+            .setTableId(query.getTable().getId())
+            .setScan(
+                ScanRequest.newBuilder()
+                    .addAllIntervals(intervals)
+                    .setIsReversed(isReversed)
+                    .setQuery(query))
+            .build();
+    CompletableFuture<RangeResponse> response =
+        context.dispatcher().executeRequest(request, limits.renewDeadline());
+    pendingRequests.removeIf(CompletableFuture::isDone);
+    pendingRequests.add(response);
+    if (isCancelled) {
+      response.cancel(false);
+    }
+    CompletableFuture<ScanPage> page =
+        response.thenApply(
+            message -> {
+              limits.reserveBytes(message.getPage().getSerializedSize());
+              return message.getPage();
+            });
+    page.whenComplete((unused, failure) -> nextArrival.complete(null));
+    return page;
+  }
+}

@@ -1,0 +1,193 @@
+package io.froe.server.read;
+
+import com.google.protobuf.ByteString;
+import io.froe.client.scan.KeyIntervals;
+import io.froe.protocol.KeyInterval;
+import io.froe.protocol.keys.RowKeys;
+import io.froe.sql.execution.PageExecution;
+import io.froe.sql.execution.RowBuilder;
+import io.froe.sql.plan.TableScan;
+import io.froe.sql.value.CellHistory;
+import io.froe.storage.cell.CellRun;
+import io.froe.storage.cell.ColumnName;
+import io.froe.storage.cell.Entry;
+import io.froe.storage.range.Range;
+import io.froe.storage.range.state.RangeUnavailableException;
+import io.froe.storage.row.Family;
+import io.froe.storage.row.ReadBudget;
+import io.froe.storage.row.ReadHints;
+import io.froe.storage.row.RowCursor;
+import io.froe.storage.row.RowRunCursor;
+import java.io.IOException;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes the cells that a query uses from a range to its {@link PageExecution}, as arrays unless
+ * the scan is reversed. Not thread-safe.
+ */
+final class QueryRowReader {
+  private static final int CACHED_COLUMN_COUNT = 64;
+
+  private final Range range;
+  private final ReadBudget budget;
+  private final PageExecution execution;
+  private final RowBuilder builder;
+  private final ReadHints hints;
+
+  // By a column's index in its row. Consecutive rows usually have the same instances.
+  private final ColumnName[] cachedNames = new ColumnName[CACHED_COLUMN_COUNT];
+  private final RowBuilder.UsedColumn[] cachedColumns =
+      new RowBuilder.UsedColumn[CACHED_COLUMN_COUNT];
+
+  private long cellCount;
+
+  QueryRowReader(Range range, ReadBudget budget, TableScan scan, PageExecution execution) {
+    this.range = range;
+    this.budget = budget;
+    this.execution = execution;
+    builder = execution.getRowBuilder();
+    hints = deriveHints(scan, builder);
+  }
+
+  long getCellCount() {
+    return cellCount;
+  }
+
+  /** Returns the key of the row that ended the page, or null at the end of the interval. */
+  @Nullable ByteString readRows(
+      KeyInterval interval, boolean isReversed, BooleanSupplier isPageFull)
+      throws RangeUnavailableException, IOException {
+    ByteString key =
+        isReversed && !interval.getIsSingleRow()
+            ? readReversedRows(interval, isPageFull)
+            : readRuns(interval, isPageFull);
+    // The key is a view that would retain its whole block.
+    return key == null ? null : ByteString.copyFrom(key.asReadOnlyByteBuffer());
+  }
+
+  private @Nullable ByteString readRuns(KeyInterval interval, BooleanSupplier isPageFull)
+      throws RangeUnavailableException, IOException {
+    try (RowRunCursor cursor =
+        range.scanRuns(interval.getStartKey(), KeyIntervals.getEndKey(interval), hints, budget)) {
+      while (true) {
+        budget.startRow();
+        CellRun row = cursor.nextRow();
+        if (row == null) {
+          return null;
+        }
+        ByteString key = row.getRow();
+        if (builder.acceptsKey(key)) {
+          addColumns(cursor);
+        }
+        if (!execution.finishRow(key) || isPageFull.getAsBoolean()) {
+          return key;
+        }
+      }
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void addColumns(RowRunCursor cursor) throws IOException {
+    ColumnName name = null;
+    int columnCount = 0;
+    for (CellRun run = cursor.nextRun(); run != null; run = cursor.nextRun()) {
+      if (name == null || name.compareName(run.getColumn()) != 0) {
+        name = run.getColumn();
+        int slot = columnCount++ % CACHED_COLUMN_COUNT;
+        if (cachedNames[slot] != name) {
+          cachedNames[slot] = name;
+          cachedColumns[slot] = builder.findColumn(name.getFamilyId(), name.getQualifier());
+        }
+        builder.startColumn(cachedColumns[slot]);
+      }
+      cellCount += run.getCount();
+      if (builder.getUsedFamilyIds().isEmpty()) {
+        return; // The row exists.
+      }
+      addRun(run);
+    }
+  }
+
+  private void addRun(CellRun run) {
+    CellHistory history = builder.getHistory();
+    if (history != null && history.hasWords() && hasOnlyWords(run)) {
+      int startIndex = history.appendEmptyWords(run.getCount());
+      run.copyTimestamps(history.getTimestamps(), startIndex);
+      long[] words = history.getWords();
+      for (int index = 0; index < run.getCount(); index++) {
+        words[startIndex + index] = run.getLongValue(index);
+      }
+    } else {
+      for (int index = 0; index < run.getCount(); index++) {
+        builder.addCell(
+            run.getTimestamp(index),
+            run.getValueBuffer(),
+            run.getValueOffset(index),
+            run.getValueLength(index));
+      }
+    }
+  }
+
+  private static boolean hasOnlyWords(CellRun run) {
+    for (int index = 0; index < run.getCount(); index++) {
+      if (run.getValueLength(index) != Long.BYTES) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private @Nullable ByteString readReversedRows(KeyInterval interval, BooleanSupplier isPageFull)
+      throws RangeUnavailableException, IOException {
+    try (RowCursor cursor =
+        range.scanRows(
+            interval.getStartKey(), interval.getEndKey(), /* isReversed= */ true, hints, budget)) {
+      while (true) {
+        budget.startRow();
+        ByteString key = cursor.visitNextRow(this::addCell);
+        if (key == null || !execution.finishRow(key) || isPageFull.getAsBoolean()) {
+          return key;
+        }
+      }
+    }
+  }
+
+  private void addCell(Family family, Entry cell, boolean startsColumn) {
+    if (startsColumn) {
+      builder.startColumn(builder.findColumn(family.id(), cell.getQualifier()));
+    }
+    cellCount++;
+    byte[] value = cell.getValue().toByteArray();
+    builder.addCell(cell.getTimestamp(), value, 0, value.length);
+  }
+
+  private static ReadHints deriveHints(TableScan scan, RowBuilder builder) {
+    ReadHints hints =
+        ReadHints.ALL
+            .withTimestamps(scan.bounds().startMicros(), scan.bounds().endMicros())
+            .withMaxVersions(
+                builder.getUsedFamilyIds().isEmpty() ? 1 : scan.bounds().maxVersions());
+    if (scan.needsEveryRow()) {
+      return hints;
+    }
+    hints =
+        hints
+            .withFamilyIds(builder.getUsedFamilyIds())
+            .withColumnFilter(
+                (familyId, qualifier) -> builder.findColumn(familyId, qualifier) != null);
+    TreeSet<ByteString> qualifiers = new TreeSet<>(RowKeys::compareKeys);
+    for (int index = scan.layout().getFirstFamilyIndex();
+        index < scan.layout().getColumns().size();
+        index++) {
+      Set<ByteString> familyQualifiers = scan.usage().findMapKeys(index);
+      if (familyQualifiers == null) {
+        return hints;
+      }
+      qualifiers.addAll(familyQualifiers);
+    }
+    return hints.withQualifiers(qualifiers.first(), RowKeys.getSuccessor(qualifiers.last()));
+  }
+}

@@ -1,0 +1,39 @@
+# SQL on the servers
+
+## Problem
+
+Froe could only ship raw cells. An hourly mean for each site moved 157 MB and took 6 to 40 s, for 2,400 numbers.
+
+## The parser
+
+Sixteen queries in GoogleSQL for Bigtable were tried on three libraries.
+
+| Option | Result |
+|---|---|
+| Calcite 1.42 | 29 MB. Parses 11 and validates 4; needs a forked grammar |
+| JSqlParser 5.4 | Parses 15, reads `"text"` as a column, and has no type analysis |
+| ZetaSQL 2025.09 | 95 MB of native code. Registering the table functions crashed the JVM |
+| **An ANTLR grammar** | About 70 lines of rules, with bounded lookahead. No library offered usable analysis, so that had to be written in any case |
+
+## What the owners receive
+
+A query has one table, so its plan is a list of operators. The planner cuts it after the first aggregate, sort or limit, which runs on both sides.
+
+The owners' part travels as a field of the existing `ScanRequest`. Routing, retries, holding during recoveries, the read lease, the fair pools and the accounting of rows therefore apply unchanged. A page is a function of its request, and carries its partial result and its resume key together. The merging server takes both or neither, which is the whole argument for "no row twice or never". It adds no step to the protocols in `model/`.
+
+The request holds the text, the parameters, the time and the table's columns, and each owner plans again. A serialized plan would need a message for each node, and a validator, since any reader can call `ReadPage`. The cost: **a release that changes how a plan is cut, or the bytes of a partial state, must gate that change by the cluster version**, and put a plan version into `BoundQuery` and `QueryResumeToken`.
+
+## Resume tokens
+
+A token holds the unread key intervals and the serialized state of the merging operators, in the format of a page. One mechanism thus resumes scans, limits, sorts and aggregates on any server. The alternative, to resume a grouped result by its last output key, repeats the whole scan. Google's Python client ends each attempt after 20 s, so a longer aggregate would never finish.
+
+## Batches
+
+`CellHistory` holds a column as two `long` arrays. `SampleCursor` cuts a row into segments in which the same columns have cells, and `TimePartition` cuts those where a time bucket or a time condition changes. Within such a run the group is constant, so it is looked up once, and accumulators take array slices. A gap or a late sample only shortens a run. There is no second implementation of `UNPACK` to keep equal: an expression that has no array form is evaluated for each sample of the same runs.
+
+## Evidence
+
+- `QueryOracleTest` compares random queries with DuckDB, on a simulated cluster.
+- `OptimizationTest` compares each query with one in which a `LIMIT` prevents key ranges, time bounds and batches.
+- `QueryFuzzTest` mutates texts and checkpoints, and calls every function with extreme arguments.
+- `QueryFaultTest` kills and pauses owners and merging servers, and splits and moves ranges. In the simulation and in chaos, one of the three direct clients scans through SQL, so the linearizability checker covers it.
