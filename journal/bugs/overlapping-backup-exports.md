@@ -10,4 +10,4 @@
 
 **Test.** `BackupCopierTest`: `keepsTheManifestThatAnotherBackupGotDuringItsCopies` and `writesNoManifestUnderTheClaimOfAnotherBackup`. The order of the files has no test.
 
-**Cost.** One more listing and empty file for each export. Both of two concurrent exports can be refused. The claim of a killed export refuses other backups of that name until someone deletes it.
+**Cost.** One more listing and empty file for each export. Both of two concurrent exports of different backups can be refused. The claim of a killed export refuses other backups of that name until someone deletes it.

@@ -37,6 +37,7 @@ final class BackupDirectory implements AutoCloseable {
   private static final String CHECKSUM_SUFFIX = ".sha256";
   private static final int CHECKSUM_LENGTH = 64;
   private static final Pattern URI_START = Pattern.compile("[a-zA-Z][-+.a-zA-Z0-9]*:/");
+  private static final int MAX_RENAME_COUNT = 3;
   private static final int BUFFER_BYTES = 1 << 20;
 
   /** Delivers a file's content in order. */
@@ -74,12 +75,17 @@ final class BackupDirectory implements AutoCloseable {
     fileSystem.setWriteChecksum(false);
   }
 
+  BackupDirectory(FileSystem fileSystem, Path root) {
+    this.fileSystem = fileSystem;
+    this.root = root;
+  }
+
   /** Returns the recorded checksum of a complete file, or null. */
   @Nullable String findChecksum(String name) throws IOException {
     try {
       String checksum =
           readInput(
-              name + CHECKSUM_SUFFIX,
+              new Path(root, name + CHECKSUM_SUFFIX),
               input -> new String(input.readNBytes(CHECKSUM_LENGTH), UTF_8));
       return checksum.length() == CHECKSUM_LENGTH ? checksum : null;
     } catch (FileNotFoundException e) {
@@ -97,8 +103,12 @@ final class BackupDirectory implements AutoCloseable {
 
   /** Returns the checksum of what {@code consumer} received. */
   String readFile(String name, ChunkConsumer consumer) throws IOException {
+    return readFile(new Path(root, name), consumer);
+  }
+
+  private String readFile(Path path, ChunkConsumer consumer) throws IOException {
     return readInput(
-        name,
+        path,
         input ->
             copyChunks(
                 target -> {
@@ -111,11 +121,11 @@ final class BackupDirectory implements AutoCloseable {
   }
 
   /** Hadoop's local file system reports a disk's read error as an {@link Error}. */
-  private String readInput(String name, IOFunction<InputStream, String> reader) throws IOException {
-    try (InputStream input = fileSystem.open(new Path(root, name))) {
+  private String readInput(Path path, IOFunction<InputStream, String> reader) throws IOException {
+    try (InputStream input = fileSystem.open(path)) {
       return reader.apply(input);
     } catch (FSError e) {
-      throw new IOException("cannot read " + describeFile(name) + ": " + e.getMessage(), e);
+      throw new IOException("cannot read file=" + path + ": " + e.getMessage(), e);
     }
   }
 
@@ -182,12 +192,42 @@ final class BackupDirectory implements AutoCloseable {
           output.hsync();
         }
       }
-      fileSystem.delete(path, /* recursive= */ false);
-      renameFile(temporaryPath, path);
+      publishFile(temporaryPath, path, checksum);
       return checksum;
     } catch (IOException e) {
       fileSystem.deleteOnExit(temporaryPath);
       throw e;
+    }
+  }
+
+  /**
+   * Never deletes a {@code target} that has the same content, because a concurrent export of the
+   * backup may rely on it. A local rename replaces its target atomically; others refuse to.
+   */
+  private void publishFile(Path source, Path target, String checksum) throws IOException {
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        renameFile(source, target);
+        return;
+      } catch (IOException e) {
+        if (attemptCount == MAX_RENAME_COUNT || !fileSystem.exists(source)) {
+          throw e;
+        }
+      }
+      if (hasContent(target, checksum)) {
+        fileSystem.delete(source, /* recursive= */ false);
+        return;
+      }
+      fileSystem.delete(target, /* recursive= */ false);
+    }
+  }
+
+  /** HDFS reports damage as an exception. */
+  private boolean hasContent(Path path, String checksum) {
+    try {
+      return checksum.equals(readFile(path, (bytes, offset, length) -> {}));
+    } catch (IOException e) {
+      return false;
     }
   }
 

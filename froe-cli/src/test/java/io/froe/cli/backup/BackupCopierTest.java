@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.froe.protocol.BackupManifest;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileEntry;
@@ -14,12 +15,22 @@ import io.froe.simulation.SimulatedHdfs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.apache.commons.io.function.IORunnable;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.RawLocalFileSystem;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class BackupCopierTest {
   private final FileStore store = SimulatedHdfs.createInMemoryStore();
@@ -57,6 +68,47 @@ final class BackupCopierTest {
     copier.exportBackup(backup.build(), "tuesday", /* verifiesCopies= */ false);
 
     verifyRepair("tuesday");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void completesConcurrentExportsOfOneBackup(boolean isLocal) throws Exception {
+    BackupManifest manifest = backup.build();
+    ExecutorService executor = Executors.newCachedThreadPool();
+    for (int round = 0; round < 15; round++) {
+      String location = root.resolve("round-" + round).toString();
+      try (BackupDirectory target =
+          isLocal
+              ? new BackupDirectory(location, Settings.DEFAULTS)
+              : openWithExclusiveRename(location)) {
+        Callable<BackupManifest> export =
+            () -> {
+              BackupCopier exporter = new BackupCopier(store, target, 1);
+              exporter.exportBackup(manifest, "monday", /* verifiesCopies= */ false);
+              return exporter.readManifest("monday");
+            };
+        for (Future<BackupManifest> result : executor.invokeAll(Collections.nCopies(4, export))) {
+          assertThat(result.get().getFilesCount()).isOne();
+        }
+      }
+    }
+    executor.shutdown();
+  }
+
+  /** As on HDFS, a rename fails if its target exists. */
+  private static BackupDirectory openWithExclusiveRename(String location) throws IOException {
+    RawLocalFileSystem fileSystem =
+        new RawLocalFileSystem() {
+          @Override
+          public synchronized boolean rename(
+              org.apache.hadoop.fs.Path source, org.apache.hadoop.fs.Path target)
+              throws IOException {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(2));
+            return !exists(target) && super.rename(source, target);
+          }
+        };
+    fileSystem.initialize(fileSystem.getUri(), new Configuration(/* loadDefaults= */ false));
+    return new BackupDirectory(fileSystem, new org.apache.hadoop.fs.Path(location));
   }
 
   @Test
