@@ -11,6 +11,7 @@ import org.apache.commons.csv.CSVFormat;
  * @param keyIndexes the columns that form the row key, in its order
  * @param timestampIndexes the columns that form the timestamp, if any
  * @param dataLineNumber the line from which all records are rows
+ * @param lastLineNumber the line before those of {@code --footer-lines}, or {@link Long#MAX_VALUE}
  * @param isExport whether the file starts exactly as {@code froe export} writes one
  */
 record CsvLayout(
@@ -20,6 +21,7 @@ record CsvLayout(
     List<Integer> keyIndexes,
     List<Integer> timestampIndexes,
     int dataLineNumber,
+    long lastLineNumber,
     boolean isExport) {
 
   static CSVFormat createFormat(char delimiter) {

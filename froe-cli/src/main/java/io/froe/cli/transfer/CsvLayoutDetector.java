@@ -22,23 +22,37 @@ final class CsvLayoutDetector {
   private final KeyOptions key;
   private final List<String> timestampColumns;
   private final ColumnNames columnNames;
+  private final long lastLineNumber;
+
+  /** Later lines are no evidence for the layout. */
+  private final long lastTableLineNumber;
 
   CsvLayoutDetector(
       CsvSample sample,
       CsvOptions options,
       KeyOptions key,
       List<String> timestampColumns,
-      ColumnNames columnNames) {
+      ColumnNames columnNames,
+      long lastLineNumber) {
     this.sample = sample;
     this.options = options;
     this.key = key;
     this.timestampColumns = timestampColumns;
     this.columnNames = columnNames;
+    this.lastLineNumber = lastLineNumber;
+    lastTableLineNumber =
+        options.footerLineCount == null
+            ? sample.findLastTableLine(options.getDelimiters())
+            : lastLineNumber;
   }
 
   CsvLayout detectLayout() throws IOException {
     int firstLineNumber = sample.getFirstLineNumber();
     checkArgument(sample.hasLine(firstLineNumber), "the file has no line %s", firstLineNumber);
+    checkArgument(
+        lastLineNumber >= firstLineNumber,
+        "--footer-lines is %s, which leaves no line",
+        options.footerLineCount);
     List<CsvTable> tables = new ArrayList<>();
     for (char delimiter : options.getDelimiters().toCharArray()) {
       if (!options.columns.isEmpty()) {
@@ -52,21 +66,59 @@ final class CsvLayoutDetector {
       findTable(delimiter).ifPresent(tables::add);
     }
     checkArgument(
-        sample.getLine(firstLineNumber).indexOf('\0') < 0,
+        !startsWithNullCharacters(tables),
         "the file is not text in its encoding; name that with --encoding, such as UTF-16LE");
     checkArgument(
         !tables.isEmpty(),
         "found no header line with a row key column and another column; see --delimiter and"
             + " --header-line");
+    if (tables.stream()
+        .anyMatch(
+            table ->
+                table.header().lineNumber() < lastTableLineNumber
+                    && table.countMatchingRows() > 0)) {
+      tables.removeIf(table -> table.header().lineNumber() >= lastTableLineNumber);
+    }
     return createLayout(
         applyFamilyLine(DelimiterChoice.selectTable(tables, this::namesKey)),
         /* isExport= */ false);
+  }
+
+  /** UTF-16 has them in every line. The bytes of an aggregate have them too, but follow a key. */
+  private boolean startsWithNullCharacters(List<CsvTable> tables) {
+    return sample.getLine(sample.getFirstLineNumber()).contains("\0")
+        && (options.columns.isEmpty()
+            || tables.stream()
+                .allMatch(
+                    table ->
+                        table.rows().isEmpty()
+                            || table.rows().stream()
+                                .limit(2)
+                                .anyMatch(row -> row.getField(0).contains("\0"))));
+  }
+
+  /** Keeps a header with invalid quoting from being skipped as a title. */
+  private void checkQuotingAboveHeader(CsvTable table) {
+    int lineNumber = table.header().lineNumber() - 1;
+    checkArgument(
+        !sample.hasLine(lineNumber)
+            || sample.getLine(lineNumber).startsWith("#")
+            || sample.splitLine(lineNumber, table.format()).stream()
+                    .filter(field -> !field.isEmpty())
+                    .count()
+                < table.getFieldCount()
+            || !sample.parseEntries(lineNumber, table.format(), 1).isEmpty(),
+        "line %s has invalid quotes. If it is the header, write each quote inside a quoted field twice, or pass --backslash-escapes; otherwise pass --header-line N",
+        lineNumber);
   }
 
   private CsvLayout createLayout(CsvTable table, boolean isExport) {
     Entry header = table.header();
     boolean hasHeader = options.columns.isEmpty();
     boolean isHeaderCertain = options.headerLineNumber != null || (hasHeader && namesKey(header));
+    if (!isHeaderCertain && (table.hasValueInHeader() || !table.hasTextAboveNumbers())) {
+      checkQuotingAboveHeader(table);
+    }
     checkArgument(
         isExport || isHeaderCertain || !hasHeader || !table.hasValueInHeader(),
         "line %s may be a row and not the header. Pass --header-line N, or --columns NAME,NAME,..."
@@ -98,16 +150,32 @@ final class CsvLayoutDetector {
         keyIndexes,
         findIndexes(header, timestampColumns, "--timestamp-column"),
         dataLineNumber,
+        lastLineNumber,
         isExport);
   }
 
   private CsvTable createHeaderlessTable(char delimiter) {
     int lineNumber = sample.getFirstLineNumber();
-    CSVFormat format = sample.createFormat(lineNumber, delimiter);
+    CSVFormat format = createFormat(lineNumber, delimiter);
     return new CsvTable(
-        format,
-        new Entry(0, lineNumber, options.columns),
-        sample.parseEntries(lineNumber, format, MAX_RECORD_COUNT));
+        format, new Entry(0, lineNumber, options.columns), parseEntries(lineNumber, format));
+  }
+
+  private CSVFormat createFormat(int lineNumber, char delimiter) {
+    CSVFormat format = sample.createFormat(lineNumber, delimiter);
+    return options.hasBackslashEscapes ? format.builder().setEscape('\\').build() : format;
+  }
+
+  /** Omits the footer's notes, unless they are all that follows {@code lineNumber}. */
+  private List<Entry> parseEntries(int lineNumber, CSVFormat format) {
+    return sample.parseEntries(lineNumber, format, MAX_RECORD_COUNT).stream()
+        .filter(entry -> entry.lineNumber() <= lastLineNumber)
+        .filter(
+            entry ->
+                lineNumber >= lastTableLineNumber
+                    || entry.lineNumber() <= lastTableLineNumber
+                    || entry.fields().stream().anyMatch(FieldPatterns::isNumberOrTime))
+        .toList();
   }
 
   /** Recognizes an export by its header, and by its exact quoting and line terminators. */
@@ -115,6 +183,7 @@ final class CsvLayoutDetector {
     CSVFormat format = CsvLayout.createFormat(delimiter);
     List<Entry> entries = sample.parseEntries(1, format, MAX_RECORD_COUNT);
     if (entries.isEmpty()
+        || options.hasBackslashEscapes
         || (delimiter != ',' && delimiter != '\t')
         || !CsvColumns.isExportHeader(entries.get(0).fields())) {
       return Optional.empty();
@@ -157,8 +226,8 @@ final class CsvLayoutDetector {
     if (line.indexOf(delimiter) < 0 && !line.startsWith("\"")) {
       return Optional.empty();
     }
-    CSVFormat format = sample.createFormat(lineNumber, delimiter);
-    List<Entry> entries = sample.parseEntries(lineNumber, format, MAX_RECORD_COUNT);
+    CSVFormat format = createFormat(lineNumber, delimiter);
+    List<Entry> entries = parseEntries(lineNumber, format);
     return entries.isEmpty() || entries.get(0).countValues() == 0
         ? Optional.empty()
         : Optional.of(CsvTable.createTable(format, entries));

@@ -34,6 +34,17 @@ final class CsvOptions {
   @Nullable Integer dataLineNumber;
 
   @Option(
+      names = "--footer-lines",
+      paramLabel = "N",
+      description = "Lines to skip at the end of a CSV file (default: notes and totals).")
+  @Nullable Integer footerLineCount;
+
+  @Option(
+      names = "--backslash-escapes",
+      description = "A backslash escapes a quote or a delimiter in a CSV field.")
+  boolean hasBackslashEscapes;
+
+  @Option(
       names = "--columns",
       paramLabel = "NAME",
       split = ",",
@@ -58,6 +69,10 @@ final class CsvOptions {
         "--header-line is %s, expected more than %s",
         headerLineNumber,
         skippedLineCount);
+    checkArgument(
+        footerLineCount == null || footerLineCount >= 0,
+        "--footer-lines is %s, expected 0 or more",
+        footerLineCount);
     int precedingLineCount = headerLineNumber == null ? skippedLineCount : headerLineNumber;
     checkArgument(
         dataLineNumber == null || dataLineNumber > precedingLineCount,

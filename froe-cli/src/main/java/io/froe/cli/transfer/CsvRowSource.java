@@ -11,6 +11,7 @@ import io.froe.cli.command.ExitCodes;
 import io.froe.cli.command.Report;
 import io.froe.cli.transfer.CsvOptions.SpaceHandling;
 import io.froe.cli.transfer.InputOptions.AggregateText;
+import io.froe.cli.transfer.RepeatedTimeResolver.Series;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
@@ -43,6 +45,8 @@ final class CsvRowSource implements RowSource {
   private final @Nullable AggregateText aggregateText;
   private final Map<Integer, ColumnNames.Column> columnsByIndex = new HashMap<>();
   private long lineNumber;
+  private List<String> fields = List.of();
+  private boolean followsEmptyLine;
   private ByteString previousKey = ByteString.EMPTY;
   private boolean hasAscendingKeys = true;
 
@@ -92,16 +96,15 @@ final class CsvRowSource implements RowSource {
   @Override
   public MutateRowsRequest.@Nullable Entry readRow() throws IOException {
     try {
-      while (true) {
+      for (followsEmptyLine = false; ; followsEmptyLine = true) {
         input.limitNextBytes(MAX_RECORD_BYTES);
         lineNumber = layout.dataLineNumber() + parser.getCurrentLineNumber();
-        if (!records.hasNext()) {
+        if (lineNumber > layout.lastLineNumber() || !records.hasNext()) {
           return null;
         }
         CSVRecord record = records.next();
-        if (!Iterables.all(
-            Arrays.asList(record.values()),
-            layout.isExport() ? String::isEmpty : String::isBlank)) {
+        fields = Arrays.asList(record.values());
+        if (!Iterables.all(fields, layout.isExport() ? String::isEmpty : String::isBlank)) {
           MutateRowsRequest.Entry row = parseRecord(record);
           hasAscendingKeys &=
               ByteString.unsignedLexicographicalComparator().compare(previousKey, row.getRowKey())
@@ -111,7 +114,11 @@ final class CsvRowSource implements RowSource {
         }
       }
     } catch (UncheckedIOException e) {
-      throw new IOException(ExitCodes.describeFailure(e), e);
+      throw new IOException(
+          CsvQuoteError.parseFailure(e, layout.dataLineNumber())
+              .map(error -> error.formatMessage(lineNumber))
+              .orElseGet(() -> ExitCodes.describeFailure(e)),
+          e);
     }
   }
 
@@ -130,11 +137,44 @@ final class CsvRowSource implements RowSource {
 
   @Override
   public void describeLayout(Report summary) {
+    describeLayout(
+        summary, layout.lastLineNumber() == Long.MAX_VALUE ? null : layout.lastLineNumber() + 1);
+  }
+
+  void describeLayout(Report summary, @Nullable Long footerLineNumber) {
     String keyColumns = mapping.key().joinNames(Lists.transform(layout.keyIndexes(), header::get));
     summary
         .addBytesField("key_column", ByteString.copyFromUtf8(keyColumns))
         .addField("header_line", layout.headerLineNumber() == 0 ? null : layout.headerLineNumber())
         .addField("data_line", layout.dataLineNumber());
+    if (footerLineNumber != null) {
+      summary.addField("footer_line", footerLineNumber);
+    }
+  }
+
+  /** Returns the fields of the latest record, which may be invalid. */
+  List<String> getFields() {
+    return fields;
+  }
+
+  boolean followsEmptyLine() {
+    return followsEmptyLine;
+  }
+
+  /** Any text in a column named "key" may be a row key. */
+  boolean hasFooterLabelAsKey() {
+    int keyIndex = layout.keyIndexes().get(0);
+    return !header.get(keyIndex).equalsIgnoreCase("key")
+        && FooterPatterns.isDistinctLabel(fields.get(keyIndex));
+  }
+
+  /** Returns whether the latest record has a value, and a time or a number as its timestamp. */
+  boolean hasTimeAndValue() {
+    return layout.timestampIndexes().stream()
+            .anyMatch(
+                index -> index < fields.size() && FieldPatterns.isNumberOrTime(fields.get(index)))
+        && columnsByIndex.keySet().stream()
+            .anyMatch(index -> index < fields.size() && !fields.get(index).isBlank());
   }
 
   private boolean isValueColumn(int index) {
@@ -158,7 +198,10 @@ final class CsvRowSource implements RowSource {
     MutateRowsRequest.Entry.Builder entry =
         MutateRowsRequest.Entry.newBuilder().setRowKey(mapping.key().joinKey(keyParts));
     long timestamp =
-        mapping.parseTimestamp(Lists.transform(layout.timestampIndexes(), record::get));
+        mapping.parseTimestamp(
+            Lists.transform(layout.timestampIndexes(), record::get),
+            lineNumber,
+            () -> createSeries(record));
     for (int index = 0; index < record.size(); index++) {
       if (record.get(index).isEmpty()) {
         continue;
@@ -177,6 +220,18 @@ final class CsvRowSource implements RowSource {
       }
     }
     return entry.build();
+  }
+
+  private Series createSeries(CSVRecord record) {
+    return new Series(
+        layout.keyIndexes().stream()
+            .filter(index -> !layout.timestampIndexes().contains(index))
+            .map(index -> parseKeyPart(record, index))
+            .toList(),
+        columnsByIndex.keySet().stream()
+            .filter(index -> !record.get(index).isEmpty())
+            .map(header::get)
+            .collect(Collectors.toSet()));
   }
 
   /** Earlier releases exported the 8 bytes of an aggregate even if they were printable. */

@@ -1,6 +1,7 @@
 package io.froe.cli.transfer;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -82,29 +83,67 @@ final class CsvSample {
     return CsvLayout.createFormat(delimiter).builder().setIgnoreSurroundingSpaces(isPadded).build();
   }
 
-  /** Returns up to {@code maxCount} records from {@code lineNumber} on. */
+  /**
+   * Returns up to {@code maxCount} records from {@code lineNumber} on, or none if the first has
+   * invalid quoting. The quotes of later such records are ignored; the import reports them.
+   */
   List<Entry> parseEntries(int lineNumber, CSVFormat format, int maxCount) {
     List<Entry> entries = new ArrayList<>();
-    if (!hasLine(lineNumber)) {
-      return entries;
-    }
-    try (CSVParser parser = format.parse(new CharSequenceReader(text, getOffset(lineNumber)))) {
-      int start = lineNumber;
-      for (CSVRecord record : parser) {
-        int end = lineNumber + (int) parser.getCurrentLineNumber();
-        Entry entry = new Entry(start, Math.max(end, start + 1), record.toList());
-        start = entry.nextLineNumber();
-        if (reachesEndOfFile || hasLine(start)) {
-          entries.add(entry);
+    for (int start = lineNumber; hasLine(start); start++) {
+      int parserLineNumber = start;
+      try (CSVParser parser = format.parse(new CharSequenceReader(text, getOffset(start)))) {
+        for (CSVRecord record : Iterables.limit(parser, maxCount - entries.size())) {
+          int end = parserLineNumber + (int) parser.getCurrentLineNumber();
+          Entry entry = new Entry(start, Math.max(end, start + 1), record.toList());
+          start = entry.nextLineNumber();
+          if (reachesEndOfFile || hasLine(start)) {
+            entries.add(entry);
+          }
         }
-        if (entries.size() == maxCount) {
+        break;
+      } catch (IOException | UncheckedIOException e) {
+        boolean endsInsideField =
+            !reachesEndOfFile
+                && CsvQuoteError.parseFailure(e, parserLineNumber)
+                    .map(CsvQuoteError::isUnclosed)
+                    .orElse(true);
+        if (entries.isEmpty() || endsInsideField) {
           break;
         }
+        entries.add(new Entry(start, start + 1, splitLine(start, format)));
       }
-    } catch (IOException | UncheckedIOException e) {
-      // The sample may end inside a quoted field. The import itself reports invalid quoting.
     }
     return entries;
+  }
+
+  /** Returns the fields of a line without regard to quotes. */
+  List<String> splitLine(int lineNumber, CSVFormat format) {
+    return Splitter.on(format.getDelimiterString()).trimResults().splitToList(getLine(lineNumber));
+  }
+
+  /** Returns the last line that resembles a footer with none of {@code delimiters}. */
+  long findLastTableLine(String delimiters) {
+    if (!reachesEndOfFile) {
+      return Long.MAX_VALUE;
+    }
+    int lineNumber = firstLineNumber + lineOffsets.size() - 2;
+    while (hasLine(lineNumber) && resemblesFooter(getLine(lineNumber), delimiters)) {
+      lineNumber--;
+    }
+    return lineNumber;
+  }
+
+  private static boolean resemblesFooter(String line, String delimiters) {
+    if (line.length() > FooterPatterns.MAX_LINE_LENGTH) {
+      return false;
+    }
+    String unquotedLine = line.replace("\"", "");
+    return delimiters
+        .chars()
+        .anyMatch(
+            delimiter ->
+                FooterPatterns.resemblesFooter(
+                    Splitter.on((char) delimiter).splitToList(unquotedLine)));
   }
 
   private int getOffset(int lineNumber) {

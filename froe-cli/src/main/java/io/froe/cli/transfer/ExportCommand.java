@@ -53,17 +53,16 @@ public final class ExportCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (TableConnection connection = table.openTable()) {
-      long rowCount = ExportFile.writeFile(fileName, writer -> exportRows(connection, writer));
+      long rowCount =
+          FileFormat.selectFormat(format, fileName) == FileFormat.CSV
+              ? CsvRowCountFile.writeExport(fileName, writer -> exportCsv(connection, writer))
+              : ExportFile.writeFile(fileName, writer -> exportJson(connection, writer));
       System.err.println("Exported " + rowCount + " rows.");
     }
     return ExitCodes.SUCCESS;
   }
 
-  private long exportRows(TableConnection connection, Writer writer) throws IOException {
-
-    if (FileFormat.selectFormat(format, fileName) == FileFormat.CSV) {
-      return exportCsv(connection, writer);
-    }
+  private long exportJson(TableConnection connection, Writer writer) throws IOException {
     JsonExportWriter json = new JsonExportWriter(writer, connection.getTable());
     long rowCount = scanWithProgress(connection, "Exporting", json::writeRow);
     json.finishExport();

@@ -18,6 +18,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import org.apache.hadoop.io.IOUtils;
@@ -42,18 +43,30 @@ final class ExportFile {
     if (isStandardOutput(fileName)) {
       return writeStream(new StandardOutput(), content);
     }
+    Optional<Path> replacedFile = findReplacedFile(fileName);
+    if (replacedFile.isPresent()) {
+      return replaceFile(replacedFile.get(), content);
+    }
+    try (OutputStream output =
+        Files.newOutputStream(Path.of(fileName).toAbsolutePath(), StandardOpenOption.APPEND)) {
+      return writeStream(output, content);
+    }
+  }
+
+  /** Returns the regular file that an export creates or replaces, or empty for a stream. */
+  static Optional<Path> findReplacedFile(String fileName) throws IOException {
+    if (isStandardOutput(fileName)) {
+      return Optional.empty();
+    }
     Path file = Path.of(fileName).toAbsolutePath();
     if (Files.notExists(file)) {
       return Files.isSymbolicLink(file)
-          ? writeFile(file.resolveSibling(Files.readSymbolicLink(file)).toString(), content)
-          : replaceFile(file, content);
+          ? findReplacedFile(file.resolveSibling(Files.readSymbolicLink(file)).toString())
+          : Optional.of(file);
     }
-    if (Files.isRegularFile(file) && !isDescriptor(file)) {
-      return replaceFile(file.toRealPath(), content);
-    }
-    try (OutputStream output = Files.newOutputStream(file, StandardOpenOption.APPEND)) {
-      return writeStream(output, content);
-    }
+    return Files.isRegularFile(file) && !isDescriptor(file)
+        ? Optional.of(file.toRealPath())
+        : Optional.empty();
   }
 
   static long writeStream(OutputStream output, Content content) throws IOException {
@@ -74,7 +87,7 @@ final class ExportFile {
             || isDescriptor(file.resolveSibling(Files.readSymbolicLink(file))));
   }
 
-  private static long replaceFile(Path file, Content content) throws IOException {
+  static long replaceFile(Path file, Content content) throws IOException {
     Path partialFile = file.resolveSibling("froe-export-" + UUID.randomUUID() + ".partial");
     partialFile.toFile().deleteOnExit();
     boolean isReplacement = Files.exists(file);

@@ -12,8 +12,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
-/** The file of an import. Every pass over it yields the same mutations. */
+/**
+ * The file of an import. After {@link #checkRows}, every pass over it yields the same mutations.
+ */
 final class InputFile implements AutoCloseable {
   private static final int MAX_REPORTED_ERRORS = 20;
 
@@ -36,6 +39,7 @@ final class InputFile implements AutoCloseable {
   private final InputOptions options;
   private final TableDescriptor table;
   private final RowMapping mapping;
+  private final Optional<CsvRowCountFile> rowCountFile;
   private boolean isChecked;
 
   /** {@code fileName} is the name that the user gave. */
@@ -50,8 +54,13 @@ final class InputFile implements AutoCloseable {
         new RowMapping(
             options.key,
             new TimestampParser(options.timestamps, cellWriter.getTimestampStep()),
+            new RepeatedTimeResolver(options.timestamps.repeatedTime),
             new ColumnNames(cellWriter.getFamilyNames(), options.family),
             cellWriter);
+    rowCountFile =
+        isCsv() && !options.allowsPartialExport
+            ? CsvRowCountFile.readRowCount(file)
+            : Optional.empty();
     this.file = new StableFile(file);
   }
 
@@ -78,6 +87,12 @@ final class InputFile implements AutoCloseable {
                   retention.addCell(cell);
                 }
               });
+      if (mapping.repeatedTimes().needsOrder()) {
+        mapping
+            .repeatedTimes()
+            .recordOrder(() -> readRows("Ordering repeated times", (row, lineNumber) -> {}));
+        return checkRows();
+      }
       DuplicateCheck duplicates = new DuplicateCheck(cells);
       if (duplicates.getDuplicateCount() > 0 && options.duplicates == DuplicateHandling.REFUSE) {
         readRows(
@@ -131,7 +146,12 @@ final class InputFile implements AutoCloseable {
         errors.add(fileName + ": its last line is still being written");
       }
       if (errors.isEmpty() && !options.allowsPartialExport) {
-        source.findTruncation().map(this::describeTruncation).ifPresent(errors::add);
+        long totalRowCount = rowCount + emptyRowCount;
+        source
+            .findTruncation()
+            .or(() -> rowCountFile.flatMap(expected -> expected.findTruncation(totalRowCount)))
+            .map(this::describeTruncation)
+            .ifPresent(errors::add);
       }
       source.describeLayout(summary.addField("imported_row_count", rowCount));
     } catch (IllegalArgumentException e) {
@@ -144,7 +164,7 @@ final class InputFile implements AutoCloseable {
   }
 
   private RowSource openSource(TextInput input) throws IOException {
-    if (FileFormat.selectFormat(options.format, fileName) == FileFormat.JSONL) {
+    if (!isCsv()) {
       return new JsonRowSource(input, mapping, options.aggregateText);
     }
     try (TextInput sampleInput = TextInput.openFile(file, options.charset)) {
@@ -154,18 +174,35 @@ final class InputFile implements AutoCloseable {
               options.csv,
               options.key,
               options.timestamps.columns,
-              mapping.columnNames());
+              mapping.columnNames(),
+              findLastLineNumber());
       CsvLayout layout = detector.detectLayout();
       // With --columns, an export's header is not read.
       boolean mayBeExport = layout.isExport() || !options.csv.columns.isEmpty();
-      return new CsvRowSource(
-          input,
-          layout,
-          mapping,
-          options.csv.spaces,
-          options.aggregateText == null && !mayBeExport
-              ? InputOptions.AggregateText.DECIMAL
-              : options.aggregateText);
+      CsvRowSource source =
+          new CsvRowSource(
+              input,
+              layout,
+              mapping,
+              options.csv.spaces,
+              options.aggregateText == null && !mayBeExport
+                  ? InputOptions.AggregateText.DECIMAL
+                  : options.aggregateText);
+      return options.csv.footerLineCount == null ? new CsvFooterFilter(source) : source;
+    }
+  }
+
+  private boolean isCsv() {
+    return FileFormat.selectFormat(options.format, fileName) == FileFormat.CSV;
+  }
+
+  private long findLastLineNumber() throws IOException {
+    Integer footerLineCount = options.csv.footerLineCount;
+    if (footerLineCount == null || footerLineCount == 0) {
+      return Long.MAX_VALUE;
+    }
+    try (TextInput input = TextInput.openFile(file, options.charset)) {
+      return input.countLines() - footerLineCount;
     }
   }
 

@@ -7,6 +7,7 @@ import static io.froe.cli.transfer.JsonExportWriter.VERSION_FIELD;
 import com.google.bigtable.v2.MutateRowsRequest;
 import com.google.bigtable.v2.Mutation;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonIOException;
@@ -19,6 +20,7 @@ import com.google.gson.stream.JsonToken;
 import com.google.gson.stream.MalformedJsonException;
 import com.google.protobuf.ByteString;
 import io.froe.cli.command.Report;
+import io.froe.cli.transfer.RepeatedTimeResolver.Series;
 import io.froe.storage.edit.ApiLimits;
 import java.io.EOFException;
 import java.io.IOException;
@@ -30,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -148,7 +151,9 @@ final class JsonRowSource implements RowSource {
         mapping.key().joinKey(keyNames.stream().map(name -> getBytes(fields, name)).toList());
     long timestamp =
         mapping.parseTimestamp(
-            timestampNames.stream().map(name -> getBytes(fields, name).toStringUtf8()).toList());
+            timestampNames.stream().map(name -> getBytes(fields, name).toStringUtf8()).toList(),
+            getLineNumber(),
+            () -> createSeries(fields));
     keyNames.forEach(name -> removeField(fields, name));
     timestampNames.forEach(name -> removeField(fields, name));
     MutateRowsRequest.Entry.Builder entry = MutateRowsRequest.Entry.newBuilder().setRowKey(key);
@@ -160,6 +165,15 @@ final class JsonRowSource implements RowSource {
           }
         });
     return entry;
+  }
+
+  private Series createSeries(Map<String, JsonElement> fields) {
+    return new Series(
+        mapping.key().getColumns().stream()
+            .filter(name -> !mapping.timestamps().getColumns().contains(name))
+            .map(name -> getBytes(fields, name))
+            .toList(),
+        Set.copyOf(Maps.filterValues(fields, value -> !value.isJsonNull()).keySet()));
   }
 
   private void removeExportFields(Map<String, JsonElement> fields) {

@@ -7,16 +7,24 @@ import com.google.protobuf.ByteString;
 import io.froe.cli.command.ByteText;
 import io.froe.cli.data.CellWriter;
 import io.froe.cli.transfer.InputOptions.AggregateText;
+import io.froe.cli.transfer.RepeatedTimeResolver.Series;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the fields of a line to a row key, a timestamp and mutations, in any file format. */
 record RowMapping(
-    KeyOptions key, TimestampParser timestamps, ColumnNames columnNames, CellWriter cellWriter) {
+    KeyOptions key,
+    TimestampParser timestamps,
+    RepeatedTimeResolver repeatedTimes,
+    ColumnNames columnNames,
+    CellWriter cellWriter) {
 
   /** Returns the timestamp of a line, given the fields of its timestamp columns, if any. */
-  long parseTimestamp(List<String> fields) {
-    return fields.isEmpty() ? cellWriter.getDefaultTimestamp() : timestamps.parseTimestamp(fields);
+  long parseTimestamp(List<String> fields, long lineNumber, Supplier<Series> series) {
+    return fields.isEmpty()
+        ? cellWriter.getDefaultTimestamp()
+        : repeatedTimes.resolveMicros(timestamps.parseTimestamp(fields), lineNumber, series);
   }
 
   List<Mutation> buildMutations(ColumnNames.Column column, long timestamp, String value) {

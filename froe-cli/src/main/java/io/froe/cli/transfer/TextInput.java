@@ -77,6 +77,16 @@ final class TextInput extends FilterReader {
     return reader;
   }
 
+  /** Reads the whole text. */
+  long countLines() throws IOException {
+    BufferedReader reader = new BufferedReader(this);
+    long lineCount = 0;
+    for (; reader.readLine() != null; lineCount++) {
+      limitNextBytes(limitBytes);
+    }
+    return lineCount;
+  }
+
   /** Returns whether the text that has been read ends with a line feed. */
   boolean endsWithLineFeed() {
     return lastCharacter == '\n';

@@ -8,6 +8,13 @@ import picocli.CommandLine.Option;
 
 /** The options of {@link TimestampParser}. */
 final class TimestampOptions {
+  /** What decides between the two occurrences of a local time that a clock change repeats. */
+  enum RepeatedTime {
+    ORDER,
+    EARLIER,
+    LATER
+  }
+
   @Option(
       names = "--timestamp-column",
       paramLabel = "NAME",
@@ -29,6 +36,12 @@ final class TimestampOptions {
       paramLabel = "ZONE",
       description = "Zone of timestamps that have none, such as UTC, +02:00 or Europe/Zurich.")
   @Nullable ZoneId zone;
+
+  @Option(
+      names = "--repeated-time",
+      paramLabel = "order|earlier|later",
+      description = "Meaning of a local time that occurs twice (default: by the order of lines).")
+  RepeatedTime repeatedTime = RepeatedTime.ORDER;
 
   @Option(
       names = "--truncate-timestamps",

@@ -20,6 +20,7 @@ import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
+import java.time.zone.ZoneOffsetTransition;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -52,6 +53,15 @@ final class TimestampParser {
   private static final Pattern ZONE_WITH_OFFSET = Pattern.compile("Z|(UTC?|GMT)?[+-].*");
   private static final Pattern HYPHENATED_SUFFIX = Pattern.compile(".*-[0-9:]+");
   private static final BigDecimal NANOS_PER_SECOND = BigDecimal.valueOf(1_000_000_000);
+
+  /** With a {@code repeatedInterval}, {@code micros} is the earlier of two possible timestamps. */
+  record ParsedTime(String text, long micros, @Nullable RepeatedInterval repeatedInterval) {}
+
+  private record ResolvedTime(Instant instant, @Nullable RepeatedInterval repeatedInterval) {
+    ResolvedTime(Instant instant) {
+      this(instant, null);
+    }
+  }
 
   private final TimestampOptions options;
   private final long stepMicros;
@@ -86,14 +96,18 @@ final class TimestampParser {
   }
 
   /** Parses the values of {@link #getColumns}, joined by a space. */
-  long parseTimestamp(List<String> fields) {
+  ParsedTime parseTimestamp(List<String> fields) {
     String text = String.join(" ", fields.stream().map(String::strip).toList());
     checkArgument(
         fields.stream().noneMatch(String::isBlank),
         "the timestamp is empty in a column of %s",
         options.columns);
     try {
-      Instant time = unitExponent == null ? parseDate(text) : parseNumber(text, unitExponent);
+      ResolvedTime resolved =
+          unitExponent == null
+              ? parseDate(text)
+              : new ResolvedTime(parseNumber(text, unitExponent));
+      Instant time = resolved.instant;
       checkArgument(!time.isBefore(Instant.EPOCH), "the timestamp '%s' is before 1970", text);
       checkArgument(
           options.isTruncating || time.getNano() % (stepMicros * 1000) == 0,
@@ -101,9 +115,10 @@ final class TimestampParser {
               + " --truncate-timestamps",
           text,
           stepMicros);
-      return truncateTimestamp(
+      long micros =
           Math.addExact(
-              Math.multiplyExact(time.getEpochSecond(), 1_000_000), time.getNano() / 1000));
+              Math.multiplyExact(time.getEpochSecond(), 1_000_000), time.getNano() / 1000);
+      return new ParsedTime(text, truncateTimestamp(micros), resolved.repeatedInterval);
     } catch (ArithmeticException | DateTimeException e) {
       throw new IllegalArgumentException("the timestamp '" + text + "' is out of range", e);
     }
@@ -133,10 +148,10 @@ final class TimestampParser {
     return time;
   }
 
-  private Instant parseDate(String text) {
+  private ResolvedTime parseDate(String text) {
     for (int index = 0; index < formatters.size(); index++) {
       try {
-        Instant time = resolveInstant(text, formatters.get(index).parse(text));
+        ResolvedTime time = resolveTime(text, formatters.get(index).parse(text));
         Collections.swap(formatters, 0, index);
         return time;
       } catch (DateTimeException e) {
@@ -152,7 +167,7 @@ final class TimestampParser {
                 .formatted(text, options.format));
   }
 
-  private Instant resolveInstant(String text, TemporalAccessor fields) {
+  private ResolvedTime resolveTime(String text, TemporalAccessor fields) {
     // An incomplete time, such as an hour of 1 to 12 without AM or PM, must not become midnight.
     boolean hasTime =
         Arrays.stream(ChronoField.values())
@@ -174,7 +189,7 @@ final class TimestampParser {
       } else if (UTC_NAME.matcher(text).find()) {
         zone = ZoneOffset.UTC;
       } else {
-        return resolveZoneName(text, localTime);
+        return new ResolvedTime(resolveZoneName(text, localTime));
       }
     }
     zone = zone == null ? options.zone : zone;
@@ -182,15 +197,16 @@ final class TimestampParser {
         zone != null,
         "the timestamp '%s' has no time zone; pass --time-zone, such as UTC or Europe/Zurich",
         text);
-    List<ZoneOffset> offsets = zone.getRules().getValidOffsets(localTime);
+    ZoneOffsetTransition transition = zone.getRules().getTransition(localTime);
     checkArgument(
-        offsets.size() == 1,
-        "the timestamp '%s' occurs %s times in %s because of a clock change; write its offset, or"
+        transition == null || transition.isOverlap(),
+        "the timestamp '%s' occurs 0 times in %s because of a clock change; write its offset, or"
             + " pass a fixed --time-zone such as +01:00",
         text,
-        offsets.size(),
         zone);
-    return localTime.toInstant(offsets.get(0));
+    return new ResolvedTime(
+        localTime.atZone(zone).toInstant(),
+        transition == null ? null : RepeatedInterval.createFrom(transition));
   }
 
   /** Regions share names such as BST, and Java's parser drops whether one means daylight time. */

@@ -1,6 +1,7 @@
 package io.froe.cli.transfer;
 
 import static com.google.protobuf.ByteString.copyFromUtf8;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -11,6 +12,8 @@ import io.froe.cli.data.RowFormats;
 import io.froe.protocol.TableDescriptor;
 import java.io.IOException;
 import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -126,6 +129,32 @@ class ExportRoundTripTest extends ImportFixture {
         .isThrownBy(() -> readCsv(export.substring(0, export.indexOf("d3"))));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"d1", "d2", "d3"})
+  void refusesExportedCsvFileThatHasLostALine(String key) throws IOException {
+    String export = exportCsvFile(ROWS);
+    assertThat(readCsv(export)).hasSize(3);
+    String content = export.replaceAll(key + ".*\r\n", "");
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> readCsv(content))
+        .withMessageContainingAll("2 of the 3 rows", "--allow-partial");
+    assertThat(readCsv(content, "--allow-partial")).hasSize(2);
+    assertThat(readCsv(exportCsvFile(ROWS.subList(0, 1)))).hasSize(1);
+  }
+
+  @Test
+  void renamesColumnsOfExportWhoseFirstAggregateIsZero() throws IOException {
+    family.getValueTypeBuilder().getAggregateTypeBuilder().getSumBuilder();
+    String export = exportRows("rows.csv", List.of(createRow("d1", "a", "\0".repeat(8))));
+
+    assertThat(readCsv(export, "--header-line=1", "--columns=key,m:b"))
+        .containsExactly("d1 m:b=" + "\\x00".repeat(8));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> readCells("rows.csv", "d1,5\n".getBytes(UTF_16LE), "--columns=key,m:b"))
+        .withMessageContaining("--encoding");
+  }
+
   @Test
   void exportsNoCellReferenceAndNoControlCharacter() throws IOException {
     assertThat(exportRows("rows.csv", List.of(createRow("-1e3", "a", "-E3"))))
@@ -196,6 +225,18 @@ class ExportRoundTripTest extends ImportFixture {
     assertThat(importCells("rows.csv", export.getBytes(UTF_8), "--aggregate-text=DECIMAL"))
         .map(cell -> cell.value().asReadOnlyByteBuffer().getLong())
         .containsExactly(12_345_678L);
+  }
+
+  private String exportCsvFile(List<Row> rows) throws IOException {
+    Path file = directory.resolve("rows.csv");
+    var unused =
+        CsvRowCountFile.writeExport(
+            file.toString(),
+            writer -> {
+              writer.write(exportRows("rows.csv", rows));
+              return rows.size();
+            });
+    return Files.readString(file);
   }
 
   private String drawText(int minTokenCount) {

@@ -1,0 +1,89 @@
+package io.froe.cli.transfer;
+
+import com.google.common.base.Splitter;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** Recognizes the notes and totals that programs write below a table. */
+final class FooterPatterns {
+  static final int MAX_LINE_LENGTH = 2000;
+
+  /** The labels that are no plausible name of a device. */
+  private static final Pattern DISTINCT_LABEL =
+      Pattern.compile(
+          "(?iu)((grand |sub)?total[es]?|sum|summe|gesamt|gesamtsumme|somme|totaal):?"
+              + "|(exported|generated|printed|downloaded) (at|by|on|from|with)\\b.*|# .*");
+
+  /** The first of several values. */
+  private static final Pattern LABEL =
+      Pattern.compile(
+          DISTINCT_LABEL.pattern()
+              + "|average|avg|mean|median|min(imum)?|max(imum)?|mittelwert|durchschnitt|moyenne|anzahl"
+              + "|(total |number of )?(rows|records|lines|samples|readings|entries)|((row|record|line) )?count"
+              + "|exported|generated|printed|created( at| by| on)?"
+              + "|(export|report) (date|time)|source|notes?|checksum|trailer|\\p{L}[\\p{L} .]*:");
+
+  /** A comment or a horizontal rule, which may contain any delimiter. */
+  private static final Pattern COMMENT = Pattern.compile("(?s)(#+|//)(\\s.*)?|[-=*_`~]{3,}");
+
+  /** The only value: a note with a symbol or a label, an end mark, or a count. */
+  private static final Pattern MARKED_NOTE =
+      Pattern.compile(
+          "(?is)(#+[\\s\\p{L}]|//|[-=*_]{2}|[*%] |©|\\p{L}[\\p{L} .]*: ).*|page \\d+( of \\d+)?|\\W*(end|eof)\\W*|\\W*\\d+ \\p{L}+\\W*");
+
+  /** Occurs in a row with another delimiter, but not in a sentence. */
+  private static final Pattern UNPADDED_DELIMITER =
+      Pattern.compile("\t|[;|]\\S|\\D,\\S|,[^\\s\\d]|,[\\d.]+,");
+
+  private static final Pattern WORD = Pattern.compile("\\p{P}*\\p{L}[\\p{L}\\p{P}]*");
+  private static final Splitter TOKENS = Splitter.onPattern("\\s+").omitEmptyStrings();
+
+  private FooterPatterns() {}
+
+  static boolean isDistinctLabel(String field) {
+    return DISTINCT_LABEL.matcher(field.strip()).matches();
+  }
+
+  /** Returns whether {@code value} can be the first of a footer line's values. */
+  static boolean isLabel(String value) {
+    return LABEL.matcher(value.strip()).matches() || COMMENT.matcher(value.strip()).matches();
+  }
+
+  static boolean resemblesFooter(List<String> fields) {
+    List<String> values = fields.stream().filter(field -> !field.isBlank()).toList();
+    if (values.isEmpty()) {
+      return true;
+    }
+    if (values.stream().mapToLong(String::length).sum() > MAX_LINE_LENGTH) {
+      return false;
+    }
+    List<String> texts = values.stream().filter(FieldPatterns::isText).toList();
+    if (fields.get(0).isBlank() && texts.size() == 1 && isDistinctLabel(texts.get(0))) {
+      return true;
+    }
+    String firstValue = values.get(0).strip();
+    if (LABEL.matcher(firstValue).matches() || COMMENT.matcher(firstValue).matches()) {
+      return true;
+    }
+    // The delimiter also splits a sentence at its punctuation.
+    return values.stream()
+            .skip(1)
+            .allMatch(value -> value.startsWith(" ") && FieldPatterns.isText(value))
+        && !UNPADDED_DELIMITER.matcher(firstValue).find()
+        && (MARKED_NOTE.matcher(firstValue).matches() || isSentence(firstValue));
+  }
+
+  private static boolean isSentence(String text) {
+    List<String> tokens = TOKENS.splitToList(text);
+    long wordCount = tokens.stream().filter(WORD.asMatchPredicate()).count();
+    return wordCount >= 2 && 2 * wordCount > tokens.size() && !endsWithSample(tokens);
+  }
+
+  /** Returns whether a number follows a time, as in a row with spaces as its delimiter. */
+  private static boolean endsWithSample(List<String> tokens) {
+    String lastToken = tokens.get(tokens.size() - 1);
+    return tokens.stream().anyMatch(FieldPatterns::isTime)
+        && FieldPatterns.isNumberOrTime(lastToken)
+        && !FieldPatterns.isTime(lastToken);
+  }
+}

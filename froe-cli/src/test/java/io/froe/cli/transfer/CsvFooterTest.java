@@ -1,0 +1,119 @@
+package io.froe.cli.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class CsvFooterTest extends ImportFixture {
+  private static final String SAMPLES =
+      "meter;time;volume\nw-2;2025-02-03T07:10Z;204,5\nw-2;2025-02-10T07:25Z;211,0\n";
+  private static final String TIME_OPTION = "--timestamp-column=time";
+  private static final String ROWS = "device,level\nd1,20.5\nd2,21.5\n";
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        ";;\nExported by the meter application;;\nVolumes are in cubic metres;;\n",
+        "End of report",
+        "END\n",
+        "```\n",
+        "(2 rows)\n",
+        "2 rows selected.\n",
+        "# checksum 7f3a\n\n",
+        "-----;-----;-----\nTotal;;415,5\nAverage;;207,75\n",
+        ";Summe;415,5\n",
+        "\nExported at;2025-02-17 08:00\nRows:;2\n",
+        "Stand: 17.02.2025 08:00\n",
+        "\"Values are provisional;\nsee the manual\";;\n",
+        "Alle Angaben ohne Gewähr\n© 2025 Example\nPage 1 of 1\n",
+        "\nRead daily, checked weekly\nNot calibrated, not billed\nNo warranty, no refund\nAsk us, any time\nSee above; thank you\n"
+      })
+  void skipsNotesAndTotals(String footer) throws IOException {
+    assertThat(readCsv(SAMPLES + footer, TIME_OPTION))
+        .containsExactly("w-2 m:volume=204,5", "w-2 m:volume=211,0");
+    assertThatIllegalArgumentException()
+        .isThrownBy(
+            () -> readCsv(SAMPLES + footer + "\nw-2;2025-02-17T07:00Z;219,8\n", TIME_OPTION));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "w-2;;219,8",
+        "Pump house north;;219,8",
+        "Pump house north;yesterday;out of order",
+        ";2025-02-17T07:00Z;219,8",
+        ";;219,8",
+        "w-2;2025-02-30T07:00Z;219,8",
+        "Total;2025-02-30T07:00Z;219,8",
+        "w-2;2025-02",
+        "w-",
+        "w-2,2025-02-17T07:00Z,219.8",
+        "Pump house north,17 Feb 2025,out of order",
+        "\"Pump house north;2025-02-17T07:00Z;out of order\"",
+        "Pump house north 2025-02-17T07:00Z 219,8",
+        "Hall A: pump 2;;219,8",
+        "w-2 2025-02-17T07:00Z 219,8"
+      })
+  void refusesDamagedLastRowUnlessOptionSkipsIt(String line) throws IOException {
+    for (String content : List.of(SAMPLES + line, SAMPLES + "\n" + line + "\n")) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> readCsv(content, TIME_OPTION))
+          .withMessageContaining("--footer-lines");
+      assertThat(readCsv(content, TIME_OPTION, "--footer-lines=1")).hasSize(2);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Total,42\n",
+        "\nRows,2\n",
+        "\nMade by the logger, second edition\n",
+        "Exported by the logger, version 2\n"
+      })
+  void refusesLastLineThatIsValidAsRowAndAsFooter(String footer) throws IOException {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> readCsv(ROWS + footer))
+        .withMessageContaining("--footer-lines 0");
+    assertThat(readCsv(ROWS + footer, "--footer-lines=0")).hasSize(3);
+    assertThat(readCsv(ROWS + footer, "--footer-lines=1")).hasSize(2);
+  }
+
+  @Test
+  void keepsValidRowsThatResembleFooter() throws IOException {
+    assertThat(readCsv(ROWS + "\nTotal,42\nd3,1\n")).hasSize(4);
+    assertThat(readCsv(ROWS + "\nPump house north,out of order\n")).hasSize(3);
+    assertThat(readCsv("key,level\nd1,1\ntotal,2\n")).hasSize(2);
+    assertThat(readCsv(SAMPLES + "\nTotal;2025-02-17T07:00Z;1\n", TIME_OPTION)).hasSize(3);
+  }
+
+  @Test
+  void findsUnitsDespiteFooterInColumnOfNumbers() throws IOException {
+    assertThat(readCsv("device,level\n,cm\nd1,1\nd2,2\n,Levels are provisional\n"))
+        .containsExactly("d1 m:level=1", "d2 m:level=2");
+  }
+
+  @Test
+  void skipsTotalWhoseLabelFollowsIt() throws IOException {
+    assertThat(readCsv("device,level,site\nd1,1,a\nd2,2,b\n,3,Total\n")).hasSize(4);
+  }
+
+  @Test
+  void skipsFooterBeyondSample() throws IOException {
+    assertThat(readCsv(ROWS + "d3,1\n".repeat(2000) + "End of report\n")).hasSize(2002);
+  }
+
+  @Test
+  void parsesNoLineThatOptionSkips() throws IOException {
+    assertThat(readCsv(ROWS + "\"Ridge\" station\n", "--footer-lines=1")).hasSize(2);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> readCsv(ROWS, "--footer-lines=9"))
+        .withMessageContaining("--footer-lines");
+  }
+}
