@@ -169,7 +169,13 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, HealthMoni
         new AdminHandlers(
             log,
             new VersionFinalizer(
-                environment, process.fileStore(), process.gcExecutor(), log, sessions, barrier),
+                environment,
+                process.memberProber(),
+                process.fileStore(),
+                process.gcExecutor(),
+                log,
+                sessions,
+                barrier),
             isolator,
             tables,
             new BackupAdmin(

@@ -12,6 +12,8 @@ import io.froe.coordinator.store.CatalogSettings;
 import io.froe.coordinator.store.CatalogStore;
 import io.froe.coordinator.store.EventLoop;
 import io.froe.coordinator.store.MirrorStallCheck;
+import io.froe.coordinator.store.UnsupportedVersionException;
+import io.froe.coordinator.version.MemberProber;
 import io.froe.log.LogSettings;
 import io.froe.log.seal.LogSealer;
 import io.froe.rpc.server.ClusterTransport;
@@ -110,12 +112,14 @@ public final class Coordinator {
       Settings settings,
       FileStore fileStore,
       LockService lockService,
-      Transport transport)
+      Transport transport,
+      MemberProber memberProber)
       throws IOException {
     ClusterTransport clusterTransport = new ClusterTransport(transport);
     Coordinator coordinator =
         new Coordinator(
-            ProcessResources.createResources(environment, settings, fileStore, clusterTransport),
+            ProcessResources.createResources(
+                environment, settings, fileStore, clusterTransport, memberProber),
             lockService,
             clusterTransport);
     coordinator.startServices(settings);
@@ -305,6 +309,8 @@ public final class Coordinator {
       transport.setClusterId(store.loadClusterId());
       CatalogLog log = store.takeOver(loop, () -> isElected, this::reportTakeoverFailure);
       loop.execute(() -> activateTerm(log, startNanos));
+    } catch (UnsupportedVersionException e) {
+      environment.halt(String.valueOf(e.getMessage()), null);
     } catch (IOException e) {
       environment.reachProbe("coordinator.takeover-failed");
       reportTakeoverFailure(e);
@@ -385,6 +391,8 @@ public final class Coordinator {
         long index = store.followCatalog();
         eventThread.execute(() -> recordFollowedIndex(index));
       }
+    } catch (UnsupportedVersionException e) {
+      environment.halt(String.valueOf(e.getMessage()), null);
     } catch (FileNotFoundException e) {
       logger.debug("The catalog is being formatted, taken over or trimmed: {}", e.toString());
     } catch (IOException e) {

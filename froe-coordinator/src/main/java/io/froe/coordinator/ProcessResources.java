@@ -3,6 +3,7 @@ package io.froe.coordinator;
 import io.froe.coordinator.durability.ReplicaMonitor;
 import io.froe.coordinator.recovery.FenceDelays;
 import io.froe.coordinator.split.SplitTaskQueue;
+import io.froe.coordinator.version.MemberProber;
 import io.froe.log.seal.LogSealer;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
@@ -16,6 +17,7 @@ record ProcessResources(
     Settings settings,
     FileStore fileStore,
     Transport transport,
+    MemberProber memberProber,
     LogSealer sealer,
     FenceDelays fenceDelays,
     SplitTaskQueue splitQueue,
@@ -29,13 +31,18 @@ record ProcessResources(
   private static final int GC_THREAD_COUNT = 4;
 
   static ProcessResources createResources(
-      Environment environment, Settings settings, FileStore fileStore, Transport transport) {
+      Environment environment,
+      Settings settings,
+      FileStore fileStore,
+      Transport transport,
+      MemberProber memberProber) {
     LogSealer sealer = new LogSealer(environment, fileStore, settings);
     return new ProcessResources(
         environment,
         settings,
         fileStore,
         transport,
+        memberProber,
         sealer,
         new FenceDelays(environment, fileStore, sealer),
         new SplitTaskQueue(environment, settings),

@@ -10,6 +10,7 @@ import io.froe.daemon.monitor.TableGauges;
 import io.froe.daemon.verdict.CoordinatorVerdictSource;
 import io.froe.daemon.verdict.ServerVerdictSource;
 import io.froe.daemon.verdict.VerdictTracker;
+import io.froe.daemon.version.ClusterProber;
 import io.froe.hdfs.client.HdfsFileStore;
 import io.froe.log.seal.SealWarmUp;
 import io.froe.log.write.LogWriter;
@@ -114,12 +115,15 @@ final class FroeDaemons {
     HdfsFileStore fileStore = connectFileStore(environment, settings);
     SealWarmUp.scheduleWarmUp(
         environment, fileStore, settings, RuntimeSettings.getNodeName(settings));
-    LockService lockService = CuratorLockService.connect(settings);
+    CuratorLockService lockService = CuratorLockService.connect(settings);
+    lockService.setClusterVersion(environment.getClusterVersion());
+    ClusterProber memberProber = new ClusterProber(environment, settings, transport);
+    memberProber.startProbes(environment, lockService);
     VerdictTracker tracker = new VerdictTracker(settings, transport);
     transport.addService(tracker.bindService());
     ClassPreloader.preloadJars(List.of(Coordinator.class));
     Coordinator coordinator =
-        Coordinator.start(environment, settings, fileStore, lockService, transport);
+        Coordinator.start(environment, settings, fileStore, lockService, transport, memberProber);
     ExitNotices.startReceiver(
         new DatagramSocket(
             new InetSocketAddress(
@@ -129,7 +133,12 @@ final class FroeDaemons {
         environment,
         lockService,
         CoordinatorVerdictSource.startProbes(
-            environment, settings, fileStore, lockService, coordinator));
+            environment,
+            settings,
+            fileStore,
+            lockService,
+            coordinator,
+            memberProber::acceptStandbyReport));
     new LocalMirrorUpdater(environment, settings, fileStore).startUpdates();
     TableGauges.startRefreshes(environment, settings, transport);
     new Monitor(environment, settings, registry).start(transport, tracker);

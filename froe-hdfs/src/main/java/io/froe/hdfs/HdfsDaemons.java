@@ -36,6 +36,9 @@ import io.froe.hdfs.namenode.ScheduledBlockCleaner;
 import io.froe.hdfs.namenode.StaleSegments;
 import io.froe.hdfs.security.HdfsAuthorization;
 import io.froe.hdfs.security.WebPageFilter;
+import io.froe.hdfs.version.DataNodeVersions;
+import io.froe.hdfs.version.NameNodeVersionService;
+import io.froe.hdfs.version.StoredVersion;
 import io.froe.log.WriterTimeLimit;
 import io.froe.log.seal.LogSealer;
 import io.froe.runtime.RuntimeSettings;
@@ -168,6 +171,7 @@ public final class HdfsDaemons {
     ExcludedHosts excludedHosts = new ExcludedHosts(configuration);
     String initialExclusions = excludedHosts.readContent();
     configuration.setBoolean(HdfsDaemonSettings.ACCEPT_OLD_DISK.key(), acceptsOldDisk);
+    NameNodeVersionService.configureService(configuration, settings, getNodeUsers());
     GuardedNameNode nameNode = new GuardedNameNode(new Configuration(configuration));
     LeaseExpiry.disableExpiry(nameNode.getNamesystem());
     excludedHosts.startWatching(nameNode, initialExclusions);
@@ -277,6 +281,7 @@ public final class HdfsDaemons {
     DiskRollbackGuard.protectDirectories(
         settings, blockDirectories.paths(), DataDirectories.resolveAddress(configuration));
     new MetadataSyncer(blockDirectories.paths()).startSyncing();
+    DataNodeVersions.stateVersions();
     DataNode dataNode = DataNode.instantiateDataNode(new String[0], configuration);
     ReplicaLossCheck lossCheck = new ReplicaLossCheck(dataNode, blockDirectories);
     boolean isGuarded =
@@ -329,6 +334,7 @@ public final class HdfsDaemons {
     JournalServer server =
         new JournalServer(
             configuration,
+            new StoredVersion(directory, "journalnode"),
             journalDirectory,
             journalId,
             Path.of(settings.get(HdfsDaemonSettings.SYNCED_LENGTH_DIRECTORY)),

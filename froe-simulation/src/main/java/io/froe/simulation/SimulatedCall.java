@@ -86,6 +86,7 @@ final class SimulatedCall<Q, R> extends ClientCall<Q, R> {
       drawMessageFault();
     }
     hasSentMessage = true;
+    reportMessage(process, message);
     byte[] bytes = Pipe.serializeMessage(method.getRequestMarshaller(), message);
     process.runOrDefer(() -> requests.sendMessage(bytes));
     if (fault == NetworkFault.REPEAT_REQUEST
@@ -93,6 +94,10 @@ final class SimulatedCall<Q, R> extends ClientCall<Q, R> {
       fault = null;
       repeatRequest(message);
     }
+  }
+
+  void reportMessage(SimulatedProcess sender, Object message) {
+    network.messageObserver.observeMessage(sender, method, message);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.froe.simulation;
 
 import io.froe.runtime.Cancellable;
 import io.froe.transport.Transport;
+import io.grpc.MethodDescriptor;
 import io.grpc.ServerMethodDefinition;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,6 +29,11 @@ public final class SimulatedNetwork {
     @Nullable NetworkFault chooseFault(SimulatedProcess source, String endpoint, String method);
   }
 
+  /** Sees each request and response as its process sends it. */
+  public interface MessageObserver {
+    void observeMessage(SimulatedProcess sender, MethodDescriptor<?, ?> method, Object message);
+  }
+
   record Listener(
       SimulatedTransport transport, Map<String, ServerMethodDefinition<?, ?>> methods) {}
 
@@ -45,6 +51,7 @@ public final class SimulatedNetwork {
   private final List<Runnable> healListeners = new ArrayList<>();
   private final List<FaultInjector> injectors = new CopyOnWriteArrayList<>();
   private final Map<String, Long> callCountsByMethod = new HashMap<>();
+  MessageObserver messageObserver = (sender, method, message) -> {};
   private double faultProbability;
   private Predicate<String> isRepeatable = method -> false;
 
@@ -58,6 +65,10 @@ public final class SimulatedNetwork {
     process.addCrashListener(
         () -> List.copyOf(openCalls).forEach(call -> call.handleCrash(process)));
     return new SimulatedTransport(this, process);
+  }
+
+  public void setMessageObserver(MessageObserver observer) {
+    messageObserver = observer;
   }
 
   /** Holds all packets from {@code sourceHost} to {@code destinationHost}, but not the reverse. */

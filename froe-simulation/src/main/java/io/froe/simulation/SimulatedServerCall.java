@@ -104,6 +104,7 @@ final class SimulatedServerCall<Q, R> extends ServerCall<Q, R> {
   @Override
   public void sendMessage(R message) {
     checkState(hasSentHeaders && !isClosed, "headers were not sent, or the call is closed");
+    clientCall.reportMessage(process, message);
     byte[] bytes = Pipe.serializeMessage(getMethodDescriptor().getResponseMarshaller(), message);
     send(() -> clientCall.responses.sendMessage(bytes));
   }

@@ -24,12 +24,16 @@ import io.froe.client.status.FroeException;
 import io.froe.hdfs.client.HdfsFileStore;
 import io.froe.protocol.AdminServiceGrpc.AdminServiceBlockingStub;
 import io.froe.protocol.BackupManifest;
+import io.froe.protocol.ExportBackupRequest;
 import io.froe.protocol.FamilyDescriptor;
 import io.froe.protocol.ImportBackupRequest;
 import io.froe.protocol.SavedTable;
 import io.froe.protocol.SavedTableList;
 import io.froe.protocol.TableDescriptor;
 import io.froe.protocol.TableQuery;
+import io.froe.protocol.version.BackupFormats;
+import io.froe.protocol.version.ProtocolVersion;
+import io.froe.runtime.ClusterVersion;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.process.Polling;
@@ -275,7 +279,14 @@ public final class BackupCommand {
         (fileStore, copier) -> {
           BackupManifest manifest =
               queryClusterOfStore(
-                  backup.connection, fileStore, stub -> stub.exportBackup(backup.createQuery()));
+                  backup.connection,
+                  fileStore,
+                  stub ->
+                      stub.exportBackup(
+                          ExportBackupRequest.newBuilder()
+                              .setName(backup.name)
+                              .setSupportedVersions(ProtocolVersion.SUPPORTED)
+                              .build()));
           copier.exportBackup(manifest, getBackupId(backup.name), verifiesCopies);
           return manifest.getBackup().getBackupName();
         });
@@ -310,6 +321,10 @@ public final class BackupCommand {
               .anyMatch(saved -> saved.getBackupName().equals(name))) {
             throw new FroeException(Code.ALREADY_EXISTS, "backup " + name + " exists");
           }
+          // Precedes the upload. A coordinator of the previous release would not check it.
+          ClusterVersion version = new ClusterVersion();
+          version.acceptNumber(savedTables.getClusterVersion());
+          BackupFormats.checkImport(version, manifest);
           ImportBackupRequest.Builder request =
               ImportBackupRequest.newBuilder()
                   .setUploadId(copier.uploadBackup(manifest))

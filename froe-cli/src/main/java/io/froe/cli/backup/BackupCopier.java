@@ -17,6 +17,7 @@ import io.froe.protocol.CopiedFile;
 import io.froe.protocol.DataFile;
 import io.froe.protocol.FileId;
 import io.froe.protocol.RangeDescriptor;
+import io.froe.protocol.version.BackupFormats;
 import io.froe.runtime.Failures;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.ReadableFile;
@@ -45,7 +46,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Copies a backup between a cluster's file store and a {@link BackupDirectory}. Blocks. */
 final class BackupCopier {
-  private static final int FORMAT_VERSION = 2;
+
   private static final Pattern FILE_NAME = Pattern.compile("files/[0-9]+/[0-9]+-[0-9a-f]+\\.sst");
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(10);
 
@@ -83,7 +84,8 @@ final class BackupCopier {
         ImmutableList.sortedCopyOf(comparing(CopiedFile::getName), runTasks(tasksById.values()));
     byte[] bytes =
         backup.toBuilder()
-            .setFormatVersion(FORMAT_VERSION)
+            // A coordinator of the previous release sets none.
+            .setFormatVersion(Math.max(backup.getFormatVersion(), BackupFormats.UNFINALIZED))
             .addAllFiles(files)
             .build()
             .toByteArray();
@@ -167,11 +169,11 @@ final class BackupCopier {
     readVerified(name, checksum, bytes::write);
     BackupManifest manifest = BackupManifest.parseFrom(bytes.toByteString());
     checkArgument(
-        manifest.getFormatVersion() >= 1 && manifest.getFormatVersion() <= FORMAT_VERSION,
+        manifest.getFormatVersion() >= 1 && manifest.getFormatVersion() <= BackupFormats.NEWEST,
         "%s has formatVersion=%s, expected 1 to %s",
         directory.describeFile(name),
         manifest.getFormatVersion(),
-        FORMAT_VERSION);
+        BackupFormats.NEWEST);
     return manifest;
   }
 

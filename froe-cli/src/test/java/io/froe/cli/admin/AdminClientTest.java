@@ -3,11 +3,11 @@ package io.froe.cli.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.bigtable.admin.v2.GetBackupRequest;
 import io.froe.protocol.AdminResponse;
 import io.froe.protocol.AdminServiceGrpc;
 import io.froe.protocol.AdminServiceGrpc.AdminServiceBlockingStub;
 import io.froe.protocol.BackupManifest;
+import io.froe.protocol.ExportBackupRequest;
 import io.froe.protocol.FenceServerRequest;
 import io.froe.protocol.MoveRangeRequest;
 import io.froe.protocol.ServerStatus;
@@ -89,7 +89,7 @@ final class AdminClientTest {
         new AdminServiceGrpc.AdminServiceImplBase() {
           @Override
           public void exportBackup(
-              GetBackupRequest request, StreamObserver<BackupManifest> observer) {
+              ExportBackupRequest request, StreamObserver<BackupManifest> observer) {
             requests.add(request);
             observer.onNext(BackupManifest.getDefaultInstance());
             observer.onCompleted();
@@ -106,7 +106,7 @@ final class AdminClientTest {
             client.queryClusterOfStore(
                 store,
                 AdminClient.DEFAULT_TIMEOUT,
-                stub -> stub.exportBackup(GetBackupRequest.getDefaultInstance()));
+                stub -> stub.exportBackup(ExportBackupRequest.getDefaultInstance()));
         assertThat(manifest).isEqualTo(BackupManifest.getDefaultInstance());
       }
     }

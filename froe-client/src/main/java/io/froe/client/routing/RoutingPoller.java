@@ -7,10 +7,10 @@ import io.froe.protocol.CatalogVersion;
 import io.froe.protocol.GetRoutesRequest;
 import io.froe.protocol.GetRoutesResponse;
 import io.froe.protocol.RoutingServiceGrpc;
+import io.froe.protocol.version.ProtocolVersion;
 import io.froe.runtime.Backoff;
 import io.froe.runtime.Environment;
 import io.froe.transport.ClientTransport;
-import io.froe.transport.ProtocolVersion;
 import io.froe.transport.UnaryCalls;
 import io.grpc.Status;
 import java.time.Duration;
@@ -104,7 +104,7 @@ public final class RoutingPoller implements RoutingSource, AutoCloseable {
 
   private static @Nullable Status convertToRefusal(Status status) {
     return switch (status.getCode()) {
-      case UNAUTHENTICATED, PERMISSION_DENIED -> status;
+      case UNAUTHENTICATED, PERMISSION_DENIED, FAILED_PRECONDITION -> status;
       default -> null;
     };
   }

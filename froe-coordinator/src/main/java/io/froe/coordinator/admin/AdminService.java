@@ -26,6 +26,7 @@ import io.froe.protocol.CoordinatorStatus;
 import io.froe.protocol.DeletedTableSelection;
 import io.froe.protocol.DrainServerRequest;
 import io.froe.protocol.DurabilityReport;
+import io.froe.protocol.ExportBackupRequest;
 import io.froe.protocol.FenceServerRequest;
 import io.froe.protocol.FinalizeVersionRequest;
 import io.froe.protocol.ImportBackupRequest;
@@ -49,6 +50,7 @@ import io.froe.protocol.TableUsageList;
 import io.froe.protocol.TimeReport;
 import io.froe.protocol.VersionQuery;
 import io.froe.protocol.VersionReport;
+import io.froe.protocol.version.ProtocolVersion;
 import io.froe.rpc.server.lease.CallerConfirmer;
 import io.froe.runtime.Environment;
 import io.froe.transport.Refusals;
@@ -95,7 +97,11 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
     if (activeHandlers.get().isPresent()) {
       runQuery(observer, term -> term.queries().getCoordinatorStatus());
     } else {
-      observer.onNext(CoordinatorStatus.newBuilder().setName(coordinatorName).build());
+      observer.onNext(
+          CoordinatorStatus.newBuilder()
+              .setName(coordinatorName)
+              .setSupportedVersions(ProtocolVersion.SUPPORTED)
+              .build());
       observer.onCompleted();
     }
   }
@@ -198,7 +204,7 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
   }
 
   @Override
-  public void exportBackup(GetBackupRequest request, StreamObserver<BackupManifest> observer) {
+  public void exportBackup(ExportBackupRequest request, StreamObserver<BackupManifest> observer) {
     runAsyncQuery(
         observer,
         term ->
@@ -299,7 +305,8 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
   @Override
   public void finalizeVersion(
       FinalizeVersionRequest request, StreamObserver<VersionReport> observer) {
-    runMirroredOperation(observer, term -> term.versions().finalizeVersion(request));
+    BooleanSupplier hasEnded = watchCall();
+    runMirroredOperation(observer, term -> term.versions().finalizeVersion(request, hasEnded));
   }
 
   /** Returns whether the current call has ended. After a pause, its timer may not have run yet. */

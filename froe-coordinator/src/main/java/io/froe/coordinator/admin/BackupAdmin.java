@@ -9,16 +9,21 @@ import com.google.bigtable.admin.v2.GetBackupRequest;
 import com.google.bigtable.admin.v2.UpdateBackupRequest;
 import io.froe.coordinator.catalog.BackupDecisions;
 import io.froe.coordinator.catalog.Catalog;
+import io.froe.coordinator.catalog.CatalogMessages;
 import io.froe.coordinator.gc.GcSettings;
 import io.froe.coordinator.session.ClusterTime;
 import io.froe.coordinator.store.CatalogLog;
 import io.froe.protocol.BackupManifest;
 import io.froe.protocol.CatalogRecord;
 import io.froe.protocol.DataFile;
+import io.froe.protocol.ExportBackupRequest;
 import io.froe.protocol.ImportBackupRequest;
 import io.froe.protocol.RangeDescriptor;
 import io.froe.protocol.SavedTable;
 import io.froe.protocol.SavedTableList;
+import io.froe.protocol.version.BackupFormats;
+import io.froe.protocol.version.ProtocolVersion;
+import io.froe.runtime.ClusterVersion;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileEntry;
@@ -104,7 +109,10 @@ public final class BackupAdmin {
   CompletableFuture<SavedTableList> listSavedTables() {
     log.appendBarrier();
     return awaitMirroredBackups(
-        SavedTableList.newBuilder().addAllTables(catalog.getSavedTables().getTables()).build());
+        SavedTableList.newBuilder()
+            .setClusterVersion(environment.getClusterVersion().getNumber())
+            .addAllTables(catalog.getSavedTables().getTables())
+            .build());
   }
 
   /** A restored catalog that lacked a backup's completion would take it again, of later data. */
@@ -119,12 +127,22 @@ public final class BackupAdmin {
     return log.awaitMirror().thenApply(unused -> response);
   }
 
-  CompletableFuture<BackupManifest> exportBackup(GetBackupRequest request) {
+  CompletableFuture<BackupManifest> exportBackup(ExportBackupRequest request) {
+    ClusterVersion version = environment.getClusterVersion();
+    ProtocolVersion.findMismatch(
+            "this bin/froe",
+            ProtocolVersion.resolveInterval(request.getSupportedVersions()),
+            version.getNumber())
+        .ifPresent(
+            mismatch -> {
+              throw createError(Status.FAILED_PRECONDITION, "%s", mismatch);
+            });
     log.appendBarrier();
     SavedTable backup = BackupDecisions.resolveCompleteBackup(catalog, request.getName());
     return awaitMirroredBackups(
         BackupManifest.newBuilder()
             .setBackup(backup)
+            .setFormatVersion(BackupFormats.getExportFormat(version))
             .addAllRanges(catalog.getSavedTables().listRanges(backup.getTable().getId()))
             .build());
   }
@@ -164,6 +182,8 @@ public final class BackupAdmin {
         .setBackupName(request.getBackupName())
         .setExpireMicros(request.getExpireMicros());
     BackupManifest manifest = named.build();
+    BackupFormats.checkImport(environment.getClusterVersion(), manifest);
+    CatalogMessages.checkKnownFields(manifest);
     checkFiles(directory, manifest);
     long incarnation = environment.await(log.submitRequest(() -> startImport(manifest)));
     try {

@@ -35,6 +35,7 @@ import io.froe.protocol.ServerState;
 import io.froe.protocol.ServerStatus;
 import io.froe.protocol.TableUsage;
 import io.froe.protocol.TableUsageList;
+import io.froe.protocol.version.ProtocolVersion;
 import io.froe.runtime.ErrorSummaries;
 import java.time.Duration;
 import java.util.Collection;
@@ -85,6 +86,8 @@ public final class StatusQueries {
   public CoordinatorStatus getCoordinatorStatus() {
     List<RecoveryStatus> recoveries = timelines.createActiveStatuses();
     return CoordinatorStatus.newBuilder()
+        .setSupportedVersions(ProtocolVersion.SUPPORTED)
+        .setClusterVersion(catalog.getClusterVersion())
         .setName(coordinatorName)
         .setIsActive(true)
         .setVersion(catalog.getVersion())

@@ -2,6 +2,7 @@ package io.froe.coordinator.session;
 
 import io.froe.coordinator.catalog.BackupDecisions;
 import io.froe.coordinator.catalog.Catalog;
+import io.froe.coordinator.catalog.CatalogMessages;
 import io.froe.coordinator.catalog.CommitDecision;
 import io.froe.coordinator.catalog.CommitDecision.Outcome;
 import io.froe.coordinator.isolation.WorkIsolator;
@@ -15,8 +16,8 @@ import io.froe.protocol.CoordinatorMessage;
 import io.froe.protocol.ServerMessage;
 import io.froe.protocol.WorkReport;
 import io.froe.protocol.WorkReportResponse;
+import io.froe.protocol.version.ProtocolVersion;
 import io.froe.runtime.Environment;
-import io.froe.transport.ProtocolVersion;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -76,6 +77,7 @@ public final class ServerRequests {
   CompletableFuture<CommitResponse> commitChange(CommitRequest request) {
     return log.submitRequest(
         () -> {
+          CatalogMessages.checkKnownFields(request);
           if (catalog.getAllocatedIncarnations().contains(request.getIncarnation())) {
             // A new server may trim its log while it still waits for a coordinator to accept it.
             throw Status.UNAVAILABLE

@@ -5,10 +5,10 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.Comparators;
 import com.google.common.primitives.Ints;
 import io.froe.log.LogSettings;
+import io.froe.protocol.version.ProtocolVersion;
 import io.froe.runtime.ClusterVersion;
 import io.froe.runtime.Setting;
 import io.froe.runtime.Settings;
-import io.froe.transport.ProtocolVersion;
 import java.time.Duration;
 
 /** Settings of the catalog's log and snapshots. */

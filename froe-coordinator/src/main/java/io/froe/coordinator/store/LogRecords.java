@@ -48,8 +48,7 @@ record LogRecords(List<ByteString> records) {
       input.readTag();
       long index = input.readUInt64();
       if (index > catalog.getIndex()) {
-        catalog.applyRecord(
-            CatalogMessages.parseStored(CatalogRecord.parser(), record.newCodedInput()));
+        catalog.applyRecord(CatalogMessages.parseStored(CatalogRecord.parser(), record));
       }
       highestIndex = Math.max(highestIndex, index);
     }

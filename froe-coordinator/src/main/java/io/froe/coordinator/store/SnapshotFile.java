@@ -2,7 +2,7 @@ package io.froe.coordinator.store;
 
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
-import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.UnsafeByteOperations;
 import io.froe.coordinator.catalog.CatalogMessages;
 import io.froe.coordinator.catalog.CatalogSnapshot;
 import io.froe.protocol.CatalogRecord;
@@ -132,7 +132,7 @@ final class SnapshotFile {
         chunks.add(
             CatalogMessages.parseStored(
                 SnapshotChunk.parser(),
-                CodedInputStream.newInstance(readChecked(file, path, position, length))));
+                UnsafeByteOperations.unsafeWrap(readChecked(file, path, position, length))));
         position += (long) length + CHECKSUM_BYTES;
       }
     }

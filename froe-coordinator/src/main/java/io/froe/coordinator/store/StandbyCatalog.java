@@ -1,6 +1,6 @@
 package io.froe.coordinator.store;
 
-import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.UnsafeByteOperations;
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogMessages;
 import io.froe.log.LogFileNames;
@@ -83,7 +83,7 @@ final class StandbyCatalog {
               addRecord(
                   CatalogMessages.parseStored(
                       CatalogRecord.parser(),
-                      CodedInputStream.newInstance(bytes, offset, length))));
+                      UnsafeByteOperations.unsafeWrap(bytes, offset, length))));
     } catch (IOException e) {
       logger.debug("Cannot follow logFile={} at present: {}", path, e.toString());
       return start;

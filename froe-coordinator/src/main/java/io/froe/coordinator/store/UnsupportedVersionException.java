@@ -1,6 +1,6 @@
 package io.froe.coordinator.store;
 
-import io.froe.transport.ProtocolVersion;
+import io.froe.protocol.version.ProtocolVersion;
 import java.io.IOException;
 import java.util.Optional;
 

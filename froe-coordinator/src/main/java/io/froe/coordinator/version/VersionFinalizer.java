@@ -1,25 +1,26 @@
 package io.froe.coordinator.version;
 
-import io.froe.coordinator.catalog.CatalogServer;
+import com.google.common.collect.Iterables;
 import io.froe.coordinator.catalog.RequestErrors;
 import io.froe.coordinator.session.ServerBarrier;
-import io.froe.coordinator.session.ServerSession;
 import io.froe.coordinator.session.SessionManager;
 import io.froe.coordinator.store.CatalogLog;
 import io.froe.coordinator.store.VersionMarkers;
 import io.froe.protocol.CatalogRecord;
 import io.froe.protocol.FinalizeVersionRequest;
+import io.froe.protocol.MemberVersion;
 import io.froe.protocol.VersionReport;
 import io.froe.runtime.ClusterVersion;
 import io.froe.runtime.Environment;
 import io.froe.runtime.filestore.FileStore;
-import io.froe.transport.ProtocolVersion;
 import io.grpc.Status;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * <ol>
  *   <li>One event checks the servers and appends the record, which refuses all later old servers.
  *   <li>Once the mirror has the record, the {@link VersionMarkers} are written.
- *   <li>This process acts on the version, and announces it to the servers.
+ *   <li>This process acts on the version, and announces it to the servers and to HDFS.
  * </ol>
  *
  * <p>A takeover completes the steps after the first. Confined to the event loop.
@@ -39,22 +40,29 @@ public final class VersionFinalizer {
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
   private static final Duration ANNOUNCEMENT_TIMEOUT = Duration.ofSeconds(5);
 
+  private static final Duration PROBE_REUSE_TIME = Duration.ofMillis(500);
+  private static final int MAX_NAMED_BLOCKER_COUNT = 5;
+
   private final Environment environment;
+  private final MemberProber prober;
   private final FileStore fileStore;
   private final Executor executor;
   private final CatalogLog log;
   private final SessionManager sessions;
   private final ServerBarrier barrier;
+  private @Nullable CompletableFuture<List<MemberVersion>> sharedProbe;
   private CompletableFuture<Void> announcement = CompletableFuture.completedFuture(null);
 
   public VersionFinalizer(
       Environment environment,
+      MemberProber prober,
       FileStore fileStore,
       Executor executor,
       CatalogLog log,
       SessionManager sessions,
       ServerBarrier barrier) {
     this.environment = environment;
+    this.prober = prober;
     this.fileStore = fileStore;
     this.executor = executor;
     this.log = log;
@@ -62,46 +70,57 @@ public final class VersionFinalizer {
     this.barrier = barrier;
   }
 
+  /** Status pages poll this, so all calls within {@link #PROBE_REUSE_TIME} share one probe. */
   public CompletableFuture<VersionReport> getVersions() {
-    return CompletableFuture.completedFuture(createReport());
+    CompletableFuture<List<MemberVersion>> probe = sharedProbe;
+    return (probe == null ? startProbe() : probe)
+        .thenApplyAsync(members -> createReport(members, List.of()), log.getLoop());
   }
 
   /** Completes once the servers act on the version. May be repeated. */
-  public CompletableFuture<VersionReport> finalizeVersion(FinalizeVersionRequest request) {
+  public CompletableFuture<VersionReport> finalizeVersion(
+      FinalizeVersionRequest request, BooleanSupplier hasEnded) {
     RequestErrors.checkRequest(
         request.getClusterVersion() == ClusterVersion.NEWEST,
         Status.FAILED_PRECONDITION,
         "the active coordinator can finalize only clusterVersion=%s, not clusterVersion=%s: use bin/froe of its release",
         ClusterVersion.NEWEST,
         request.getClusterVersion());
-    if (log.getCatalog().getClusterVersion() < ClusterVersion.NEWEST) {
-      List<String> blockers = createReport().getBlockersList();
-      RequestErrors.checkRequest(
-          blockers.isEmpty(),
-          Status.FAILED_PRECONDITION,
-          "clusterVersion=%s is not finalized: %s",
-          ClusterVersion.NEWEST,
-          String.join("; ", blockers));
-      recordVersion();
-    }
-    return announcement.thenApply(unused -> createReport());
+    return startProbe()
+        .thenComposeAsync(
+            members -> {
+              if (log.getCatalog().getClusterVersion() < ClusterVersion.NEWEST) {
+                RequestErrors.checkNotEnded(hasEnded);
+                checkUnblocked(
+                    createReport(members, request.getLostMemberNamesList()).getBlockersList());
+                recordVersion();
+              }
+              return announcement.thenApply(unused -> createReport(members, List.of()));
+            },
+            log.getLoop());
   }
 
-  private VersionReport createReport() {
-    VersionReport.Builder report =
-        VersionReport.newBuilder()
-            .setClusterVersion(log.getCatalog().getClusterVersion())
-            .setNewestVersion(ClusterVersion.NEWEST);
-    for (CatalogServer server : log.getCatalog().getServers()) {
-      ServerSession session = sessions.findSession(server.getIncarnation());
-      if (!server.isDead()
-          && (session == null
-              || !ProtocolVersion.containsVersion(
-                  session.getSupportedVersions(), ClusterVersion.NEWEST))) {
-        report.addBlockers(server + " has not stated that it supports the version");
-      }
-    }
-    return report.build();
+  private CompletableFuture<List<MemberVersion>> startProbe() {
+    CompletableFuture<List<MemberVersion>> probe = prober.probeMembers();
+    sharedProbe = probe;
+    log.getLoop().schedule(PROBE_REUSE_TIME, () -> sharedProbe = null);
+    return probe;
+  }
+
+  private VersionReport createReport(List<MemberVersion> probedMembers, List<String> lostNames) {
+    return VersionReports.createReport(log.getCatalog(), sessions, probedMembers, lostNames);
+  }
+
+  private static void checkUnblocked(List<String> blockers) {
+    RequestErrors.checkRequest(
+        blockers.isEmpty(),
+        Status.FAILED_PRECONDITION,
+        "cannot finalize clusterVersion=%s: %s%s",
+        ClusterVersion.NEWEST,
+        String.join("; ", Iterables.limit(blockers, MAX_NAMED_BLOCKER_COUNT)),
+        blockers.size() > MAX_NAMED_BLOCKER_COUNT
+            ? "; bin/froe admin version lists all " + blockers.size()
+            : "");
   }
 
   private void recordVersion() {
@@ -129,6 +148,9 @@ public final class VersionFinalizer {
   private void announceVersion() {
     logger.info("Finalized clusterVersion={}", ClusterVersion.NEWEST);
     environment.getClusterVersion().acceptNumber(ClusterVersion.NEWEST);
-    barrier.awaitServers(ANNOUNCEMENT_TIMEOUT, isApplied -> announcement.complete(null));
+    CompletableFuture<?> probe = startProbe();
+    barrier.awaitServers(
+        ANNOUNCEMENT_TIMEOUT,
+        isApplied -> probe.thenRunAsync(() -> announcement.complete(null), log.getLoop()));
   }
 }

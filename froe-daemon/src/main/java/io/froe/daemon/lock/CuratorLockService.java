@@ -10,6 +10,7 @@ import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.froe.runtime.Cancellable;
+import io.froe.runtime.ClusterVersion;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import io.froe.runtime.lock.LockService;
@@ -70,6 +71,8 @@ public final class CuratorLockService implements LockService, AutoCloseable {
           new ThreadFactoryBuilder().setDaemon(true).setNameFormat("froe-locks").build(),
           new ThreadPoolExecutor.DiscardPolicy());
 
+  private ClusterVersion clusterVersion = new ClusterVersion();
+
   private CuratorLockService(Settings settings, ZookeeperFactory handleFactory) {
     this.settings = settings;
     sessionTimeout = settings.get(RuntimeSettings.LOCK_SESSION_TIMEOUT);
@@ -102,6 +105,11 @@ public final class CuratorLockService implements LockService, AutoCloseable {
     CuratorLockService service = new CuratorLockService(settings, handleFactory);
     service.startClient();
     return service;
+  }
+
+  /** Has this candidate replace a leader that lacks the version. Precedes {@link #joinElection}. */
+  public void setClusterVersion(ClusterVersion version) {
+    clusterVersion = version;
   }
 
   @Override
@@ -146,6 +154,7 @@ public final class CuratorLockService implements LockService, AutoCloseable {
     addReconciler(
         new Election(
             client,
+            clusterVersion,
             leader ->
                 new LeaderMonitor(leader, settings, monitor -> handleLeaderState(leader, monitor)),
             watcher,

@@ -3,6 +3,9 @@ package io.froe.daemon.lock;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Stopwatch;
+import io.froe.protocol.VersionInterval;
+import io.froe.protocol.version.ProtocolVersion;
+import io.froe.runtime.ClusterVersion;
 import io.froe.runtime.network.LeaderMonitor;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,17 +25,19 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One candidate for coordinator. The leader owns an ephemeral node that holds its endpoint. Every
- * acquisition increments the version of that node's parent, which makes it a compare-and-swap.
+ * acquisition increments the version of that node's parent, which makes it a compare-and-swap, and
+ * stores the leader's supported cluster versions there.
  *
  * <p>Leadership ends only when another candidate is seen to hold the node: an outage of ZooKeeper
  * causes no failover, and after one the standbys give the leader time to take the node again. A
  * standby does not wait for the session of a failed leader to expire: it takes over when its {@link
- * LeaderMonitor} finds a fault.
+ * LeaderMonitor} finds a fault, or when the leader lacks the cluster's version.
  */
 final class Election implements Reconciler {
   private static final Logger logger = LoggerFactory.getLogger(Election.class);
 
   private final CuratorFramework client;
+  private final ClusterVersion clusterVersion;
   private final Function<String, LeaderMonitor> monitorFactory;
   private final Watcher watcher;
   private final String electionPath;
@@ -50,6 +55,7 @@ final class Election implements Reconciler {
 
   Election(
       CuratorFramework client,
+      ClusterVersion clusterVersion,
       Function<String, LeaderMonitor> monitorFactory,
       Watcher watcher,
       String electionPath,
@@ -57,6 +63,7 @@ final class Election implements Reconciler {
       String endpoint,
       Consumer<Boolean> leadershipListener) {
     this.client = client;
+    this.clusterVersion = clusterVersion;
     this.monitorFactory = monitorFactory;
     this.watcher = watcher;
     this.electionPath = electionPath;
@@ -102,7 +109,8 @@ final class Election implements Reconciler {
     }
     hasSeenLeader = true;
     setLeadership(false);
-    Optional<String> fault = findLeaderFault(leader.getCzxid(), leaderEndpoint);
+    Optional<String> fault =
+        findVersionMismatch().or(() -> findLeaderFault(leader.getCzxid(), leaderEndpoint));
     if (fault.isPresent()) {
       logger.warn("Replacing the coordinator at {}: {}", leaderEndpoint, fault.get());
       acquireLeadership(parent, /* replacesLeader= */ true);
@@ -133,6 +141,15 @@ final class Election implements Reconciler {
     return sinceEvent.isRunning() && sinceEvent.elapsed().compareTo(sessionTimeout) < 0;
   }
 
+  private Optional<String> findVersionMismatch() throws Exception {
+    if (!clusterVersion.isFinalized()) {
+      return Optional.empty();
+    }
+    VersionInterval stated = VersionInterval.parseFrom(client.getData().forPath(electionPath));
+    return ProtocolVersion.findMismatch(
+        "it", ProtocolVersion.resolveInterval(stated), clusterVersion.getNumber());
+  }
+
   private Optional<String> findLeaderFault(long leaderZxid, String leaderEndpoint) {
     LeaderMonitor monitor = leaderMonitor;
     if (monitor == null || leaderZxid != probedLeaderZxid) {
@@ -147,7 +164,11 @@ final class Election implements Reconciler {
   private void acquireLeadership(Stat parent, boolean replacesLeader) throws Exception {
     List<CuratorOp> operations = new ArrayList<>();
     operations.add(
-        client.transactionOp().setData().withVersion(parent.getVersion()).forPath(electionPath));
+        client
+            .transactionOp()
+            .setData()
+            .withVersion(parent.getVersion())
+            .forPath(electionPath, ProtocolVersion.SUPPORTED.toByteArray()));
     if (replacesLeader) {
       operations.add(client.transactionOp().delete().forPath(leaderPath));
     }

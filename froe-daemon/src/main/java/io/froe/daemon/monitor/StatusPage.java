@@ -15,6 +15,7 @@ import io.froe.protocol.RangeQuery;
 import io.froe.protocol.RecoveryQuery;
 import io.froe.protocol.ServerQuery;
 import io.froe.protocol.TableQuery;
+import io.froe.protocol.VersionQuery;
 import io.froe.runtime.ErrorSummaries;
 import io.froe.runtime.Failures;
 import io.froe.transport.Transport;
@@ -66,11 +67,13 @@ final class StatusPage {
             "recoveries",
             "servers",
             "status",
-            "timeline")) {
+            "timeline",
+            "versions")) {
       addFile(endpoints, "/" + script + ".js", script + ".js", "text/javascript");
     }
     addCall(endpoints, "GetVerdict", verdictPermits, json -> tracker.refreshVerdict());
     addAdminCall(endpoints, AdminServiceGrpc.getListTableUsageMethod(), TableQuery::newBuilder);
+    addAdminCall(endpoints, AdminServiceGrpc.getGetVersionsMethod(), VersionQuery::newBuilder);
     addAdminCall(endpoints, AdminServiceGrpc.getListServersMethod(), ServerQuery::newBuilder);
     addAdminCall(endpoints, AdminServiceGrpc.getListRangesMethod(), RangeQuery::newBuilder);
     addAdminCall(endpoints, AdminServiceGrpc.getListRecoveriesMethod(), RecoveryQuery::newBuilder);

@@ -11,6 +11,7 @@ import io.froe.protocol.ClusterProblem.Cause;
 import io.froe.protocol.ClusterVerdict;
 import io.froe.protocol.NodeReport;
 import io.froe.protocol.ServerCondition;
+import io.froe.protocol.version.ProtocolVersion;
 import io.froe.runtime.Environment;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
@@ -22,6 +23,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /** The evidence of a coordinator: its term, its probes and the reports of the other processes. */
 public final class CoordinatorVerdictSource implements VerdictSource {
@@ -34,6 +36,7 @@ public final class CoordinatorVerdictSource implements VerdictSource {
   private final Duration directoryCheckValidity;
   private final String endpoint;
   private final Coordinator coordinator;
+  private final Consumer<NodeReport> standbyListener;
   private final HdfsWatcher hdfs;
   private final List<MemberProbe> nameNodes;
   private final List<MemberProbe> journalNodes;
@@ -48,9 +51,11 @@ public final class CoordinatorVerdictSource implements VerdictSource {
       Environment environment,
       Settings settings,
       HdfsFileStore fileStore,
-      Coordinator coordinator) {
+      Coordinator coordinator,
+      Consumer<NodeReport> standbyListener) {
     this.environment = environment;
     this.coordinator = coordinator;
+    this.standbyListener = standbyListener;
     name = RuntimeSettings.getNodeName(settings);
     directoryCheckValidity = settings.get(LogSettings.DIRECTORY_CHECK_VALIDITY);
     endpoint = RuntimeSettings.getEndpoint(settings);
@@ -80,9 +85,11 @@ public final class CoordinatorVerdictSource implements VerdictSource {
       Settings settings,
       HdfsFileStore fileStore,
       LockService lockService,
-      Coordinator coordinator) {
+      Coordinator coordinator,
+      Consumer<NodeReport> standbyListener) {
     CoordinatorVerdictSource source =
-        new CoordinatorVerdictSource(environment, settings, fileStore, coordinator);
+        new CoordinatorVerdictSource(
+            environment, settings, fileStore, coordinator, standbyListener);
     source.hdfs.startPolls();
     lockService.watchCoordinator(source::recordElection);
     return source;
@@ -90,7 +97,12 @@ public final class CoordinatorVerdictSource implements VerdictSource {
 
   @Override
   public NodeReport createReport() {
-    return NodeReport.newBuilder().setName(name).setIsCoordinator(true).build();
+    return NodeReport.newBuilder()
+        .setName(name)
+        .setIsCoordinator(true)
+        .setEndpoint(endpoint)
+        .setSupportedVersions(ProtocolVersion.SUPPORTED)
+        .build();
   }
 
   @Override
@@ -98,6 +110,7 @@ public final class CoordinatorVerdictSource implements VerdictSource {
     reportsByName.put(
         report.getName(), new ReceivedReport(report, environment.getMonotonicNanos()));
     if (report.getIsCoordinator()) {
+      standbyListener.accept(report);
       knowsOtherCoordinator = true;
     }
   }
@@ -175,11 +188,16 @@ public final class CoordinatorVerdictSource implements VerdictSource {
         .filter(NodeReport::hasServer)
         .forEach(report -> serversByName.put(report.getName(), report.getServer()));
     builder.addServers(serversByName, isComplete);
-    if (isComplete
-        && knowsOtherCoordinator
-        && reports.stream().noneMatch(NodeReport::getIsCoordinator)) {
+    if (isComplete && knowsOtherCoordinator && reports.stream().noneMatch(this::canTakeOver)) {
       builder.addProblem(Cause.NO_STANDBY_COORDINATOR, "No standby reports to %s.", name);
     }
+  }
+
+  private boolean canTakeOver(NodeReport report) {
+    return report.getIsCoordinator()
+        && ProtocolVersion.containsVersion(
+            ProtocolVersion.resolveInterval(report.getSupportedVersions()),
+            environment.getClusterVersion().getNumber());
   }
 
   private boolean hasExpired(long timeNanos) {

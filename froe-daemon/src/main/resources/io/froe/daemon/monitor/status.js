@@ -6,6 +6,7 @@ import { copySelectionToForm, renderKeyOwner, setLookupTables } from "./lookup.j
 import { renderServerRanges, renderTables, renderUnavailableRanges } from "./ranges.js";
 import { renderRecoveries, renderTimeline } from "./recoveries.js";
 import { renderRacks, renderSummary } from "./servers.js";
+import { renderVersions } from "./versions.js";
 
 const POLL_MILLIS = 1000;
 const TABLE_POLL_MILLIS = 3000;
@@ -50,6 +51,8 @@ async function refreshDetails() {
       renderTables(tables);
       setLookupTables(tables);
       tablesMillis = Date.now();
+      // Not awaited, because it waits for unreachable nodes.
+      renderVersions();
     }
     await renderUnavailableRanges(status);
     await renderRecoveries();

@@ -1,23 +1,18 @@
 package io.froe.hdfs.journalnode;
 
-import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
+import io.froe.hdfs.extension.ExtensionClient;
 import io.froe.protocol.HeartbeatCount;
 import io.froe.protocol.JournalChunkRequest;
 import io.froe.protocol.JournalSegment;
 import io.froe.protocol.JournalState;
 import io.froe.protocol.WriterReport;
+import io.froe.protocol.version.ProtocolVersion;
 import java.io.IOException;
 import java.util.List;
 import org.apache.hadoop.conf.Configuration;
-import org.apache.hadoop.ipc.ProtobufRpcEngine2;
-import org.apache.hadoop.ipc.RPC;
-import org.apache.hadoop.net.NetUtils;
-import org.apache.hadoop.security.UserGroupInformation;
 import org.apache.hadoop.thirdparty.protobuf.BytesValue;
-import org.apache.hadoop.thirdparty.protobuf.ServiceException;
-import org.apache.hadoop.thirdparty.protobuf.UnsafeByteOperations;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,7 +20,8 @@ import org.slf4j.LoggerFactory;
 public final class JournalNodeClient implements JournalSource {
   private static final Logger logger = LoggerFactory.getLogger(JournalNodeClient.class);
   private static final int TIMEOUT_MILLIS = 3000;
-  private static final BytesValue EMPTY_REQUEST = BytesValue.getDefaultInstance();
+  private static final BytesValue OWN_VERSIONS =
+      ExtensionClient.encodeRequest(ProtocolVersion.SUPPORTED);
 
   /** Differs from {@link #TIMEOUT_MILLIS}, so that a lost echo stalls a connection of its own. */
   private static final int ECHO_TIMEOUT_MILLIS = 2000;
@@ -33,18 +29,12 @@ public final class JournalNodeClient implements JournalSource {
   /** Exceeds a jumbo frame. */
   private static final int ECHO_PAYLOAD_BYTES = 10_000;
 
-  private interface Call {
-    BytesValue sendCall(JournalNodeExtensionProtocol proxy) throws ServiceException;
-  }
-
   private final HostAndPort endpoint;
-  private final Configuration configuration;
+  private final ExtensionClient<JournalNodeExtensionProtocol> client;
 
   public JournalNodeClient(HostAndPort endpoint, Configuration baseConfiguration) {
     this.endpoint = endpoint;
-    configuration = new Configuration(baseConfiguration);
-    RPC.setProtocolEngine(
-        configuration, JournalNodeExtensionProtocol.class, ProtobufRpcEngine2.class);
+    client = new ExtensionClient<>(JournalNodeExtensionProtocol.class, endpoint, baseConfiguration);
   }
 
   public static List<JournalNodeClient> createClients(
@@ -66,14 +56,14 @@ public final class JournalNodeClient implements JournalSource {
 
   @Override
   public JournalState readState() throws IOException {
-    return JournalState.parseFrom(callNode(proxy -> proxy.readState(null, EMPTY_REQUEST)));
+    return JournalState.parseFrom(callNode(proxy -> proxy.readState(null, OWN_VERSIONS)));
   }
 
   @Override
   public ByteString readChunk(JournalSegment segment, long offset) throws IOException {
     JournalChunkRequest request =
         JournalChunkRequest.newBuilder().setSegment(segment).setOffset(offset).build();
-    BytesValue bytes = BytesValue.of(UnsafeByteOperations.unsafeWrap(request.toByteArray()));
+    BytesValue bytes = ExtensionClient.encodeRequest(request);
     return com.google.protobuf.BytesValue.parseFrom(callNode(proxy -> proxy.readChunk(null, bytes)))
         .getValue();
   }
@@ -85,7 +75,7 @@ public final class JournalNodeClient implements JournalSource {
 
   /** Returns the default instance if the JournalNode does not answer, or knows no active peer. */
   public HeartbeatCount exchangeCounts(HeartbeatCount ownCount) {
-    BytesValue bytes = BytesValue.of(UnsafeByteOperations.unsafeWrap(ownCount.toByteArray()));
+    BytesValue bytes = ExtensionClient.encodeRequest(ownCount);
     try {
       return HeartbeatCount.parseFrom(callNode(proxy -> proxy.exchangeCounts(null, bytes)));
     } catch (IOException e) {
@@ -97,10 +87,9 @@ public final class JournalNodeClient implements JournalSource {
   /** Returns whether full-size packets reach the JournalNode, and return from it. */
   public boolean echoesLargePayload() {
     ByteString payload = ByteString.copyFrom(new byte[ECHO_PAYLOAD_BYTES]);
-    byte[] request = com.google.protobuf.BytesValue.of(payload).toByteArray();
-    BytesValue bytes = BytesValue.of(UnsafeByteOperations.unsafeWrap(request));
+    BytesValue bytes = ExtensionClient.encodeRequest(com.google.protobuf.BytesValue.of(payload));
     try {
-      callNode(proxy -> proxy.echoPayload(null, bytes), ECHO_TIMEOUT_MILLIS);
+      client.callDaemon(proxy -> proxy.echoPayload(null, bytes), ECHO_TIMEOUT_MILLIS);
       return true;
     } catch (IOException e) {
       logger.debug("journalNode={} returns no echo", endpoint, e);
@@ -109,41 +98,22 @@ public final class JournalNodeClient implements JournalSource {
   }
 
   void reportWriter(WriterReport report) throws IOException {
-    BytesValue bytes = BytesValue.of(UnsafeByteOperations.unsafeWrap(report.toByteArray()));
+    BytesValue bytes = ExtensionClient.encodeRequest(report);
     callNode(proxy -> proxy.reportWriter(null, bytes));
   }
 
   /** Returns the default instance if the JournalNode does not answer. */
   JournalState fetchStatus() {
     try {
-      return JournalState.parseFrom(callNode(proxy -> proxy.getStatus(null, EMPTY_REQUEST)));
+      return JournalState.parseFrom(callNode(proxy -> proxy.getStatus(null, OWN_VERSIONS)));
     } catch (IOException e) {
       logger.debug("journalNode={} does not answer", endpoint, e);
       return JournalState.getDefaultInstance();
     }
   }
 
-  private byte[] callNode(Call call) throws IOException {
-    return callNode(call, TIMEOUT_MILLIS);
-  }
-
-  /** Each call resolves the host name again. Proxies with the same timeout share a connection. */
-  private byte[] callNode(Call call, int timeoutMillis) throws IOException {
-    JournalNodeExtensionProtocol proxy =
-        RPC.getProxy(
-            JournalNodeExtensionProtocol.class,
-            RPC.getProtocolVersion(JournalNodeExtensionProtocol.class),
-            NetUtils.createSocketAddr(endpoint.toString()),
-            UserGroupInformation.getLoginUser(),
-            configuration,
-            NetUtils.getDefaultSocketFactory(configuration),
-            timeoutMillis);
-    try {
-      return call.sendCall(proxy).getValue().toByteArray();
-    } catch (ServiceException e) {
-      throw new IOException(Throwables.getRootCause(e).toString(), e);
-    } finally {
-      RPC.stopProxy(proxy);
-    }
+  private byte[] callNode(ExtensionClient.Call<JournalNodeExtensionProtocol> call)
+      throws IOException {
+    return client.callDaemon(call, TIMEOUT_MILLIS);
   }
 }

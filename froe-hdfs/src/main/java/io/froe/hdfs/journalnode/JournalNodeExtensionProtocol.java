@@ -18,7 +18,7 @@ public interface JournalNodeExtensionProtocol {
   BytesValue getStatus(@Nullable RpcController controller, BytesValue request)
       throws ServiceException;
 
-  /** Returns the {@code JournalState}. The request is empty. */
+  /** Returns the {@code JournalState}. The request is the caller's {@code VersionInterval}. */
   BytesValue readState(@Nullable RpcController controller, BytesValue request)
       throws ServiceException;
 
@@ -36,5 +36,9 @@ public interface JournalNodeExtensionProtocol {
 
   /** Returns the {@code BytesValue} for a {@code JournalChunkRequest}. */
   BytesValue readChunk(@Nullable RpcController controller, BytesValue request)
+      throws ServiceException;
+
+  /** Returns the {@code DaemonVersionResponse} for a {@code DaemonVersionRequest}. */
+  BytesValue exchangeVersions(@Nullable RpcController controller, BytesValue request)
       throws ServiceException;
 }

@@ -10,14 +10,18 @@ import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.Empty;
 import io.froe.hdfs.extension.ExtensionService;
+import io.froe.hdfs.version.StoredVersion;
+import io.froe.protocol.DaemonVersionRequest;
 import io.froe.protocol.HeartbeatCount;
 import io.froe.protocol.JournalChunkRequest;
 import io.froe.protocol.JournalState;
+import io.froe.protocol.VersionInterval;
 import io.froe.protocol.WriterReport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import org.apache.commons.lang3.reflect.FieldUtils;
@@ -27,6 +31,7 @@ import org.apache.hadoop.hdfs.qjournal.server.GatedJournalNode;
 import org.apache.hadoop.hdfs.qjournal.server.Journal;
 import org.apache.hadoop.hdfs.server.namenode.TransferFsImage;
 import org.apache.hadoop.ipc.RetriableException;
+import org.apache.hadoop.ipc.Server;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +51,7 @@ public final class JournalServer {
   private final Cache<String, HeartbeatCount> countsByNameNodeId =
       CacheBuilder.newBuilder().maximumSize(16).expireAfterWrite(Duration.ofSeconds(3)).build();
   private final String journalId;
+  private final StoredVersion version;
   private final JournalDirectory directory;
   private final JournalNote note;
   private final JournalRepairer repairer;
@@ -54,6 +60,7 @@ public final class JournalServer {
   /** The journal is the child {@code journalId} of {@code parentDirectory}. */
   public JournalServer(
       Configuration configuration,
+      StoredVersion version,
       Path parentDirectory,
       String journalId,
       Path noteDirectory,
@@ -61,6 +68,7 @@ public final class JournalServer {
       boolean trustsMajority)
       throws IOException {
     this.journalId = journalId;
+    this.version = version;
     node.setConf(configuration);
     setDownloadTimeout(DOWNLOAD_TIMEOUT_MILLIS);
     directory = new JournalDirectory(parentDirectory.resolve(journalId));
@@ -84,10 +92,13 @@ public final class JournalServer {
     new ExtensionService(
             allowedUsers,
             ImmutableMap.of(
+                "exchangeVersions",
+                request ->
+                    version.exchangeVersions(DaemonVersionRequest.parseFrom(request)).build(),
                 "getStatus",
-                request -> getStatus(),
+                requireVersion(request -> getStatus()),
                 "readState",
-                request -> readState(),
+                requireVersion(request -> readState()),
                 "exchangeCounts",
                 request -> exchangeCounts(HeartbeatCount.parseFrom(request)),
                 "reportWriter",
@@ -144,6 +155,19 @@ public final class JournalServer {
         Thread.sleep(RETRY_DELAY_MILLIS);
       }
     }
+  }
+
+  /** Guards the calls without which no NameNode starts, and no JournalNode copies the journal. */
+  private ExtensionService.Handler requireVersion(ExtensionService.Handler handler) {
+    return request -> {
+      Optional<String> refusal =
+          version.findRefusal(
+              "the node at " + Server.getRemoteAddress(), VersionInterval.parseFrom(request));
+      if (refusal.isPresent()) {
+        throw new RetriableException(refusal.get());
+      }
+      return handler.handleRequest(request);
+    };
   }
 
   private HeartbeatCount exchangeCounts(HeartbeatCount count) {

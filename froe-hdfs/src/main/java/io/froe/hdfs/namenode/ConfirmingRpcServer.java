@@ -2,6 +2,7 @@ package io.froe.hdfs.namenode;
 
 import io.froe.hdfs.client.HdfsFileStore;
 import io.froe.hdfs.client.HdfsSegmentMetadata;
+import io.froe.hdfs.version.NameNodeVersionService;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.Arrays;
@@ -17,6 +18,7 @@ import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.XAttr;
 import org.apache.hadoop.fs.XAttrSetFlag;
 import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.ha.HAServiceProtocol.StateChangeRequestInfo;
 import org.apache.hadoop.ha.ServiceFailedException;
 import org.apache.hadoop.hdfs.AddBlockFlag;
 import org.apache.hadoop.hdfs.XAttrHelper;
@@ -56,12 +58,22 @@ final class ConfirmingRpcServer extends NameNodeRpcServer {
   private final GuardedNameNode nameNode;
   private final JournalBarrier barrier;
   private final RollbackDetector rollbackDetector;
+  private final NameNodeVersionService versions;
 
   ConfirmingRpcServer(Configuration configuration, GuardedNameNode nameNode) throws IOException {
     super(configuration, nameNode);
     this.nameNode = nameNode;
     barrier = new JournalBarrier(namesystem);
     rollbackDetector = new RollbackDetector(configuration, namesystem);
+    versions = new NameNodeVersionService(configuration, namesystem);
+    versions.registerProtocol(clientRpcServer);
+  }
+
+  @Override
+  public DatanodeRegistration registerDatanode(DatanodeRegistration registration)
+      throws IOException {
+    versions.checkDataNode(registration);
+    return super.registerDatanode(registration);
   }
 
   @Override
@@ -117,6 +129,7 @@ final class ConfirmingRpcServer extends NameNodeRpcServer {
       SlowPeerReports slowPeers,
       SlowDiskReports slowDisks)
       throws IOException {
+    versions.checkDataNode(registration);
     HeartbeatResponse response =
         super.sendHeartbeat(
             registration,

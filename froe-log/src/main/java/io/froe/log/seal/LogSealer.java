@@ -2,6 +2,7 @@ package io.froe.log.seal;
 
 import io.froe.log.LogFileNames;
 import io.froe.log.copy.PrefixCopier;
+import io.froe.log.format.Chunks;
 import io.froe.log.format.FileHeader;
 import io.froe.protocol.SealedLog;
 import io.froe.runtime.Environment;
@@ -72,7 +73,7 @@ public final class LogSealer {
     return context.prefixCopier();
   }
 
-  /** Returns the header of the oldest file of a log that may be in use; empty if it has no file. */
+  /** Returns the header of the oldest file of a log that may be in use; empty if it has none. */
   public Optional<FileHeader> readFirstHeader(String directory) throws IOException {
     OptionalLong number =
         fileStore.listDirectory(directory).stream()
@@ -82,7 +83,11 @@ public final class LogSealer {
       return Optional.empty();
     }
     FencedFile file = new FencedFile(environment, fileStore, directory, number.getAsLong());
-    return Optional.of(file.readClosedFile(file::readHeader));
+    return file.readClosedFile(
+        reader ->
+            reader.getLength() < Chunks.LENGTH
+                ? Optional.empty()
+                : Optional.of(file.readHeader(reader)));
   }
 
   /** Calls {@link #renameDirectory}, then {@link #sealRenamed}. */

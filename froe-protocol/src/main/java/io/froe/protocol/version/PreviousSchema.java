@@ -29,6 +29,11 @@ public final class PreviousSchema {
     return names;
   }
 
+  /** Returns false for Google's messages. */
+  public static boolean isOwnMessage(Message message) {
+    return message.getDescriptorForType().getFullName().startsWith(PACKAGE_PREFIX);
+  }
+
   public static boolean isNewMethod(String serviceName, String methodName) {
     return isNewMember(serviceName, methodName);
   }
@@ -40,8 +45,7 @@ public final class PreviousSchema {
       if (isNewMember(constant.getType().getFullName(), Integer.toString(constant.getNumber()))) {
         names.add(constant.getFullName());
       }
-    } else if (value instanceof Message message
-        && message.getDescriptorForType().getFullName().startsWith(PACKAGE_PREFIX)) {
+    } else if (value instanceof Message message && isOwnMessage(message)) {
       for (Map.Entry<FieldDescriptor, Object> entry : message.getAllFields().entrySet()) {
         FieldDescriptor field = entry.getKey();
         if (isNewMember(

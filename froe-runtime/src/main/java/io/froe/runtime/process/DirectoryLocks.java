@@ -25,10 +25,16 @@ public final class DirectoryLocks {
    * @throws IOException if another process of {@code role} has locked it
    */
   public static synchronized void lockDirectory(Path directory, String role) throws IOException {
-    Path file = Files.createDirectories(directory).toRealPath().resolve("froe-" + role + ".lock");
+    Path path = getLockPath(Files.createDirectories(directory).toRealPath(), role);
+    Path file = Files.isDirectory(path) ? path.resolve("lock") : path;
     if (!locksByFile.containsKey(file)) {
       locksByFile.put(file, acquireLock(FileChannel.open(file, CREATE, WRITE), directory, role));
     }
+  }
+
+  /** Returns the lock file, or the directory that has replaced it and holds it. */
+  public static Path getLockPath(Path directory, String role) {
+    return directory.resolve("froe-" + role + ".lock");
   }
 
   /** Locks the lock file of {@code directory}, or else closes {@code channel} and throws. */

@@ -6,12 +6,15 @@ import io.froe.protocol.GetRoutesRequest;
 import io.froe.protocol.GetRoutesResponse;
 import io.froe.protocol.RoutingServiceGrpc;
 import io.froe.protocol.RoutingUpdate;
+import io.froe.protocol.version.ProtocolVersion;
 import io.froe.runtime.Environment;
 import io.froe.transport.UnaryCalls;
+import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** Relays this server's routes to clients by long poll. Thread-safe. */
@@ -50,6 +53,14 @@ public final class RoutingService extends RoutingServiceGrpc.RoutingServiceImplB
 
   @Override
   public void getRoutes(GetRoutesRequest request, StreamObserver<GetRoutesResponse> observer) {
+    Optional<String> mismatch =
+        ProtocolVersion.findClientMismatch(
+            request.getSupportedVersions(), environment.getClusterVersion().getNumber());
+    if (mismatch.isPresent()) {
+      observer.onError(
+          Status.FAILED_PRECONDITION.withDescription(mismatch.get()).asRuntimeException());
+      return;
+    }
     Poll poll = new Poll(request, observer);
     long timeoutMillis =
         Math.min(Integer.toUnsignedLong(request.getTimeoutMillis()), MAX_TIMEOUT_MILLIS);

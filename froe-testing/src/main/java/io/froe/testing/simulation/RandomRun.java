@@ -1,6 +1,8 @@
 package io.froe.testing.simulation;
 
 import com.google.common.base.Throwables;
+import io.froe.protocol.AdminServiceGrpc;
+import io.froe.protocol.version.ProtocolVersion;
 import io.froe.simulation.Simulation;
 import io.froe.simulation.StorageNode;
 import io.froe.testing.history.CheckReport;
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Half of the runs with overlapping faults stop all processes and lose disks at a random
  * instant. After the faults are repaired the cluster has to serve within the limit of P4 and retire
  * its recoveries. All rows are then read, and in some runs again after the loss of two more disks.
+ * A third of the runs start at the previous cluster version, and finalize it at a random instant.
  */
 public final class RandomRun {
   /** gRPC never repeats a call, but the callers of these methods do. */
@@ -63,6 +66,7 @@ public final class RandomRun {
   private final Workload workload;
   private final FaultActions actions;
   private final boolean hasOnlyToleratedFaults;
+  private final boolean startsUnfinalized;
 
   private RandomRun(
       long seed, Map<String, String> overrides, boolean isTraced, boolean hasWideRows) {
@@ -82,6 +86,10 @@ public final class RandomRun {
     }
     if (hasWideRows) {
       RandomSettings.drawWideRowSettings(random).forEach(builder::putSetting);
+    }
+    startsUnfinalized = seed % 3 == 0;
+    if (startsUnfinalized) {
+      builder.usePreviousVersion();
     }
     overrides.forEach(builder::putSetting);
     cluster = (isTraced ? builder.enableTrace() : builder).build();
@@ -162,6 +170,9 @@ public final class RandomRun {
     awaitStableCluster();
     workload.createTable();
     workload.start();
+    if (startsUnfinalized) {
+      scheduleFinalization(Duration.ofMillis(simulation.getRandom().nextInt(30_000)));
+    }
     simulation.runFor(Duration.ofMillis(random.nextInt(4000)));
     if (hasOnlyToleratedFaults) {
       injectToleratedFaults();
@@ -185,6 +196,25 @@ public final class RandomRun {
     if (random.nextInt(4) == 0) {
       restartWithTruncatedReplicas();
     }
+  }
+
+  private void scheduleFinalization(Duration delay) {
+    cluster
+        .getClientProcess()
+        .schedule(
+            delay,
+            () ->
+                cluster
+                    .getAdmin()
+                    .startCall(
+                        AdminServiceGrpc.getFinalizeVersionMethod(),
+                        ProtocolVersion.FINALIZATION_REQUEST)
+                    .whenComplete(
+                        (report, failure) -> {
+                          if (failure != null) {
+                            scheduleFinalization(SUPERVISOR_INTERVAL);
+                          }
+                        }));
   }
 
   private void restartWithTruncatedReplicas() throws IOException {

@@ -9,6 +9,7 @@ import io.froe.client.FroeClient;
 import io.froe.coordinator.Coordinator;
 import io.froe.coordinator.store.CatalogSettings;
 import io.froe.daemon.config.SettingsCatalog;
+import io.froe.protocol.MemberVersion;
 import io.froe.runtime.Cancellable;
 import io.froe.runtime.ClusterVersion;
 import io.froe.runtime.RuntimeSettings;
@@ -36,6 +37,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -94,6 +96,7 @@ public final class SimulatedCluster implements AutoCloseable {
   private final double maxClockDrift;
   private @Nullable FroeClient client;
   private int tableCount;
+  private List<MemberVersion> probedMembers = List.of();
 
   private SimulatedCluster(Builder builder) {
     simulation = builder.simulation;
@@ -322,6 +325,11 @@ public final class SimulatedCluster implements AutoCloseable {
     }
   }
 
+  /** Sets what coordinators find out about the control nodes and the DataNodes. */
+  public void setProbedMembers(List<MemberVersion> members) {
+    probedMembers = members;
+  }
+
   /** Overrides settings for the later processes of one node. */
   public void setNodeSettings(String name, Map<String, String> values) {
     settingValuesByName.put(name, values);
@@ -373,7 +381,8 @@ public final class SimulatedCluster implements AutoCloseable {
           nodeSettings,
           hdfs.connect(process),
           lockService.connect(process),
-          network.connect(process));
+          network.connect(process),
+          () -> CompletableFuture.completedFuture(probedMembers));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -478,7 +487,11 @@ public final class SimulatedCluster implements AutoCloseable {
     /** Returns a cluster without processes. {@link #startStoppedNodes} starts them. */
     public SimulatedCluster build() {
       SettingsCatalog.validateSettings(Settings.createFrom(values));
-      return new SimulatedCluster(this);
+      SimulatedCluster cluster = new SimulatedCluster(this);
+      if (cluster.settings.get(CatalogSettings.INITIAL_VERSION) < ClusterVersion.NEWEST) {
+        VersionChecker.startChecks(cluster);
+      }
+      return cluster;
     }
 
     /** Starts all nodes, and waits until every server has registered. */

@@ -21,6 +21,7 @@ import io.froe.protocol.RecoveryStatus;
 import io.froe.protocol.ServerList;
 import io.froe.protocol.TableUsage;
 import io.froe.protocol.TableUsageList;
+import io.froe.protocol.VersionReport;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -46,6 +47,7 @@ final class FakeStatusNode implements AutoCloseable {
   volatile ClusterVerdict.Level level = ClusterVerdict.Level.HEALTHY;
   volatile boolean isCoordinatorSilent;
   volatile int unavailableRangeCount;
+  volatile VersionReport versions = VersionReport.getDefaultInstance();
 
   private final List<TableUsage> tables = new CopyOnWriteArrayList<>();
   private final List<RecoveryStatus> recoveries = new CopyOnWriteArrayList<>();
@@ -105,6 +107,7 @@ final class FakeStatusNode implements AutoCloseable {
     Message response =
         switch (path) {
           case "/api/GetVerdict" -> createVerdict();
+          case "/api/GetVersions" -> versions;
           case "/api/ListServers" -> ServerList.getDefaultInstance();
           case "/api/ListTableUsage" -> TableUsageList.newBuilder().addAllTables(tables).build();
           case "/api/ListRecoveries" ->

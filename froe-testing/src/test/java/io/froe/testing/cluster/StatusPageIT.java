@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.froe.protocol.ClusterVerdict.Level;
+import io.froe.protocol.VersionReport;
+import io.froe.protocol.version.ProtocolVersion;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -57,6 +59,33 @@ final class StatusPageIT {
     submitKey("second");
 
     waitForText("#owner", "owner-of-b-second");
+  }
+
+  @Test
+  void showsWhoRunsWhichRelease() {
+    VersionReport.Builder report =
+        VersionReport.newBuilder()
+            .setClusterVersion(4)
+            .setNewestVersion(5)
+            .addBlockers("server old");
+    report
+        .addMembersBuilder()
+        .setRole("server")
+        .setName("old")
+        .setSupportedVersions(ProtocolVersion.createInterval(4, 4));
+    report
+        .addMembersBuilder()
+        .setRole("server")
+        .setName("new")
+        .setSupportedVersions(ProtocolVersion.createInterval(4, 5));
+    report.addMembersBuilder().setRole("namenode").setName("down");
+    node.versions = report.build();
+
+    openPage("");
+
+    waitForText("#versions", "Cluster version 4");
+    assertThat(findElement("#versions").getText())
+        .contains("server 4 1 old", "server 4-5 1 new", "namenode unreachable 1 down");
   }
 
   @Test

@@ -8,6 +8,7 @@ import com.google.bigtable.admin.v2.Table;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.froe.coordinator.Coordinator;
+import io.froe.coordinator.version.MemberProber;
 import io.froe.protocol.AdminServiceGrpc;
 import io.froe.protocol.CheckRequest;
 import io.froe.protocol.CoordinatorQuery;
@@ -108,7 +109,8 @@ final class ControlPlane implements AutoCloseable {
               createNodeSettings(process),
               hdfs.connect(process),
               locks.connect(process),
-              network.connect(process)));
+              network.connect(process),
+              MemberProber.NONE));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -23,6 +23,7 @@ import com.google.protobuf.ByteString;
 import io.froe.log.LogSettings;
 import io.froe.protocol.AdminServiceGrpc;
 import io.froe.protocol.DeletedTableSelection;
+import io.froe.protocol.ExportBackupRequest;
 import io.froe.protocol.ImportBackupRequest;
 import io.froe.protocol.MaintenanceRequest;
 import io.froe.protocol.MaintenanceServiceGrpc;
@@ -30,6 +31,7 @@ import io.froe.protocol.RangeSelection;
 import io.froe.protocol.SavedTable;
 import io.froe.protocol.ServerState;
 import io.froe.protocol.TableQuery;
+import io.froe.protocol.version.ProtocolVersion;
 import io.froe.runtime.Cancellable;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.StorePaths;
@@ -141,7 +143,10 @@ final class BackupTest {
                 GetBackupRequest.newBuilder().setName("b").build()),
             admin.startCall(
                 AdminServiceGrpc.getExportBackupMethod(),
-                GetBackupRequest.newBuilder().setName("b").build()),
+                ExportBackupRequest.newBuilder()
+                    .setSupportedVersions(ProtocolVersion.SUPPORTED)
+                    .setName("b")
+                    .build()),
             admin.startCall(
                 AdminServiceGrpc.getListSavedTablesMethod(), TableQuery.getDefaultInstance()));
     simulation.runFor(Duration.ofSeconds(10));
@@ -159,7 +164,10 @@ final class BackupTest {
         admin
             .call(
                 AdminServiceGrpc.getExportBackupMethod(),
-                GetBackupRequest.newBuilder().setName("empty").build())
+                ExportBackupRequest.newBuilder()
+                    .setSupportedVersions(ProtocolVersion.SUPPORTED)
+                    .setName("empty")
+                    .build())
             .toByteArray();
     String uploadId = "1";
     String directory = StorePaths.IMPORT_ROOT + "/" + uploadId;

@@ -68,7 +68,7 @@ final class CatalogLimitsTest {
     ByteString storedBytes = chunk.build().toByteString();
     change.setPreviousRule(GcRule.newBuilder().setMaxNumVersions(1));
 
-    assertThat(CatalogMessages.parseStored(SnapshotChunk.parser(), storedBytes.newCodedInput()))
+    assertThat(CatalogMessages.parseStored(SnapshotChunk.parser(), storedBytes))
         .isEqualTo(chunk.build());
   }
 

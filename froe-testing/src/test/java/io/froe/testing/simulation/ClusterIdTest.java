@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.froe.coordinator.Coordinator;
+import io.froe.coordinator.version.MemberProber;
 import io.froe.protocol.AdminServiceGrpc;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
@@ -63,7 +64,8 @@ final class ClusterIdTest {
         createSettings(process),
         otherHdfs.connect(process),
         cluster.getLockService().connect(process),
-        cluster.getNetwork().connect(process));
+        cluster.getNetwork().connect(process),
+        MemberProber.NONE);
 
     cluster.getCoordinatorNames().forEach(name -> cluster.getProcess(name).crash());
     simulation.runFor(Duration.ofSeconds(15));

@@ -1,4 +1,4 @@
-package io.froe.transport;
+package io.froe.protocol.version;
 
 import io.froe.protocol.AllocateIncarnationRequest;
 import io.froe.protocol.FinalizeVersionRequest;
@@ -41,6 +41,11 @@ public final class ProtocolVersion {
     return stated.getMax() > 0 ? stated : createInterval(protocolVersion, protocolVersion);
   }
 
+  /** Returns {@code stated}, or {@link #UNSTATED} if it is unset. */
+  public static VersionInterval resolveInterval(VersionInterval stated) {
+    return resolveInterval(stated, ClusterVersion.PREVIOUS);
+  }
+
   public static boolean containsVersion(VersionInterval interval, int version) {
     return interval.getMin() <= version && version <= interval.getMax();
   }
@@ -59,6 +64,14 @@ public final class ProtocolVersion {
         : Optional.of(
             "%s has supportedVersions=%s, but the cluster has clusterVersion=%s. Follow the upgrade steps in CHANGELOG.md"
                 .formatted(peer, formatInterval(supported), formatVersion(clusterVersion)));
+  }
+
+  /** Like {@link #findMismatch}, but a client may also be one version behind its cluster. */
+  public static Optional<String> findClientMismatch(VersionInterval stated, int clusterVersion) {
+    VersionInterval supported = resolveInterval(stated);
+    return containsVersion(supported, ClusterVersion.PREVIOUS)
+        ? Optional.empty()
+        : findMismatch("this froe-client", supported, clusterVersion);
   }
 
   private static String formatVersion(int version) {
