@@ -9,6 +9,9 @@ final class Slices {
   /** Two words, whose moves cost less than a call of {@code System.arraycopy}. */
   private static final int SHORT_COPY_BYTES = 2 * Long.BYTES;
 
+  /** The bounds of adjacent 8-byte strings, which most values are. */
+  private static final int[] WORD_BOUNDS = createBounds(Long.BYTES, 1024);
+
   private final byte[] buffer;
 
   /** The start and the end of each string. */
@@ -26,6 +29,25 @@ final class Slices {
    */
   static Slices allocateSlices(int byteCount, int expectedCount) {
     return new Slices(new byte[byteCount + SHORT_COPY_BYTES], expectedCount);
+  }
+
+  /** Like {@link #allocateSlices}, with {@code count} adjacent strings and no room for more. */
+  static Slices allocateEqualSlices(int length, int count) {
+    Slices slices = allocateSlices(length * count, 0);
+    slices.bounds =
+        length == Long.BYTES && 2 * count <= WORD_BOUNDS.length
+            ? WORD_BOUNDS
+            : createBounds(length, count);
+    slices.count = count;
+    return slices;
+  }
+
+  private static int[] createBounds(int length, int count) {
+    int[] bounds = new int[2 * count];
+    for (int i = 0; i < bounds.length; i++) {
+      bounds[i] = (i + 1) / 2 * length;
+    }
+    return bounds;
   }
 
   void addSlice(int start, int end) {

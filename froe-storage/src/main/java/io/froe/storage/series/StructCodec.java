@@ -110,7 +110,8 @@ final class StructCodec {
 
   static Slices readStructs(StreamReader input, int count) {
     int length = input.readCount(input.getRemainingStringBytes());
-    Slices strings = Slices.allocateSlices(input.reserveStringBytes((long) length * count), count);
+    input.reserveStringBytes((long) length * count);
+    Slices strings = Slices.allocateEqualSlices(length, count);
     byte[] buffer = strings.getBuffer();
     int offset = 0;
     while (offset < length) {
@@ -132,9 +133,6 @@ final class StructCodec {
       offset += width;
     }
 
-    for (int i = 0; i < count; i++) {
-      strings.addSlice(i * length, (i + 1) * length);
-    }
     return strings;
   }
 }
