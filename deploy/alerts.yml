@@ -171,3 +171,7 @@ groups:
         expr: max(froe_coordinator_replica_scan_age_seconds) > 900
         labels: {severity: warning}
         annotations: {summary: "The coordinator cannot count replicas"}
+      - alert: FroeVerificationOverdue
+        expr: max(froe_coordinator_replica_verification_overdue_nodes) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} DataNodes are late in verifying their replicas; see `froe admin check`"}

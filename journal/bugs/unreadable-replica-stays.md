@@ -8,6 +8,6 @@
 
 **Fix.** A failed read counts as damage, and only a failed open as unknown. A deletion still needs another replica that is verified as intact.
 
-**Test.** `OpenReplicaScannerTest`.
+**Test.** `ClosedReplicaScannerTest`.
 
 **Cost.** None.

@@ -158,6 +158,7 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, HealthMoni
             process.fileStore(),
             log,
             process.durabilityExecutor(),
+            process.verificationExecutor(),
             maintenance::flushServer);
     replicas.startScans();
     saver.startChecks();

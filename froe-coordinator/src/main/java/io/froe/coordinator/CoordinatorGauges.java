@@ -38,6 +38,10 @@ final class CoordinatorGauges {
         report -> report.getDeficitCount() == 0 ? 0 : REPLICA_COUNT - report.getMinReplicaCount());
     addReplicaGauge(registry, "deficit.age.seconds", DurabilityReport::getMaxDeficitAgeSeconds);
     addReplicaGauge(registry, "scan.age.seconds", DurabilityReport::getScanAgeSeconds);
+    addReplicaGauge(
+        registry, "verification.age.seconds", DurabilityReport::getMaxVerificationAgeSeconds);
+    addReplicaGauge(
+        registry, "verification.overdue.nodes", DurabilityReport::getVerificationOverdueNodesCount);
   }
 
   /** Follows one term until it ends. Runs on its event loop. */

@@ -24,6 +24,7 @@ record ProcessResources(
     Executor sealExecutor,
     Executor gcExecutor,
     Executor durabilityExecutor,
+    Executor verificationExecutor,
     Executor adminExecutor) {
   /** A seal mostly waits, and a rack loss or a cold start needs many at once. */
   private static final int SEAL_THREAD_COUNT = 256;
@@ -49,6 +50,7 @@ record ProcessResources(
         environment.createExecutor("recovery", SEAL_THREAD_COUNT),
         environment.createExecutor("gc", GC_THREAD_COUNT),
         environment.createExecutor("durability", ReplicaMonitor.THREAD_COUNT),
+        environment.createExecutor("verification", ReplicaMonitor.VERIFICATION_THREAD_COUNT),
         environment.createExecutor("admin", 1));
   }
 }

@@ -9,6 +9,7 @@ import io.froe.hdfs.client.HdfsDefaults;
 import io.froe.hdfs.client.HdfsSettings;
 import io.froe.hdfs.client.StockDaemonDetector;
 import io.froe.hdfs.config.HdfsDaemonSettings;
+import io.froe.hdfs.datanode.ClosedReplicaScanner;
 import io.froe.hdfs.datanode.DataDirectories;
 import io.froe.hdfs.datanode.DataNodeExtensionService;
 import io.froe.hdfs.datanode.DataNodeServiceHost;
@@ -287,7 +288,11 @@ public final class HdfsDaemons {
     boolean isGuarded =
         FsDatasetSpi.Factory.getFactory(configuration) instanceof GuardedDatasetFactory;
     if (isGuarded) {
-      DataNodeExtensionService.registerService(dataNode, lossCheck, getNodeUsers());
+      DataNodeExtensionService.registerService(
+          dataNode,
+          lossCheck,
+          ClosedReplicaScanner.startScanner(dataNode, settings),
+          getNodeUsers());
     }
     dataNode.runDatanodeDaemon();
     if (isGuarded) {

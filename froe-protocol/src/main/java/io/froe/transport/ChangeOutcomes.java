@@ -21,7 +21,8 @@ public final class ChangeOutcomes {
           "ExportBackup",
           "FinalizeVersion",
           "FlushRanges",
-          "SplitRange");
+          "SplitRange",
+          "VerifyReplicas");
 
   private ChangeOutcomes() {}
 

@@ -29,6 +29,7 @@ final class Replica {
   boolean isFenced;
   int corruptOffset = -1;
   boolean isCorruptionSilent;
+  boolean isReportedCorrupt;
 
   Replica(StorageNode node) {
     this.node = node;

@@ -7,12 +7,15 @@ import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.LogReplica;
 import io.froe.runtime.filestore.ReadableFile;
 import io.froe.runtime.filestore.ReplicaCount;
+import io.froe.runtime.filestore.ReplicaVerification;
 import io.froe.runtime.filestore.WritableFile;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -220,10 +223,31 @@ final class SimulatedFileStore implements FileStore {
   private static ReplicaCount countFileReplicas(String path, StoredFile file) {
     long usableCount =
         file.getResponsiveReplicas().stream()
+            .filter(replica -> !replica.isReportedCorrupt)
             .filter(replica -> file.isClosed || replica.length >= replica.notedLength.orElse(0))
             .count();
     return new ReplicaCount(
         path, file.isClosed, file.reportedLength == 0 ? REPLICA_COUNT : (int) usableCount);
+  }
+
+  @Override
+  public List<ReplicaVerification> verifyReplicas(
+      String path, Predicate<String> nodeFilter, long bytesPerSecond) throws IOException {
+    return calls.call(
+        FileOperation.GET_REPLICAS,
+        path,
+        () -> {
+          List<ReplicaVerification> results = new ArrayList<>();
+          for (Replica replica : namespace.getFile(path).getResponsiveReplicas()) {
+            if (nodeFilter.test(replica.node.getHost())) {
+              replica.isReportedCorrupt = replica.corruptOffset >= 0 && !replica.isCorruptionSilent;
+              results.add(
+                  ReplicaVerification.createResult(
+                      replica.node.getHost(), !replica.isReportedCorrupt));
+            }
+          }
+          return results;
+        });
   }
 
   @Override

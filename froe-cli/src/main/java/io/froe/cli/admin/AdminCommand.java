@@ -9,11 +9,8 @@ import io.froe.cli.command.Report;
 import io.froe.protocol.AcceptLossRequest;
 import io.froe.protocol.AcceptTimeRequest;
 import io.froe.protocol.AdminServiceGrpc.AdminServiceBlockingStub;
-import io.froe.protocol.CheckReport;
-import io.froe.protocol.CheckRequest;
 import io.froe.protocol.ClusterVerdict;
 import io.froe.protocol.DrainServerRequest;
-import io.froe.protocol.DurabilityReport;
 import io.froe.protocol.FenceServerRequest;
 import io.froe.protocol.LossReport;
 import io.froe.protocol.MoveRangeRequest;
@@ -42,11 +39,11 @@ import picocli.CommandLine.Parameters;
 /** {@code froe admin}: one subcommand for each call of the admin service. */
 @Command(
     name = "admin",
-    subcommands = VersionCommand.class,
+    subcommands = {CheckCommand.class, VersionCommand.class},
     description = "Inspect and steer a running cluster.",
     footer = "  froe admin status --endpoint 127.0.0.1:8086")
 public final class AdminCommand {
-  private static final Duration OPERATION_TIMEOUT = Duration.ofMinutes(30);
+  static final Duration OPERATION_TIMEOUT = Duration.ofMinutes(30);
   private static final Duration VERDICT_TIMEOUT = Duration.ofSeconds(10);
   private static final int MAX_FENCE_ENDPOINTS = 3;
   private static final String SERVER_DESCRIPTION = "A name from `admin servers`.";
@@ -312,37 +309,6 @@ public final class AdminCommand {
   }
 
   @Command(
-      name = "check",
-      description = "Check that every needed file exists with three replicas. Exits with 1 if not.",
-      footer = "  froe admin check")
-  int checkCatalog(@Mixin ConnectionOptions connection, @Mixin OutputOptions output)
-      throws IOException {
-    CheckReport report =
-        runOperation(connection, stub -> stub.checkCatalog(CheckRequest.getDefaultInstance()));
-    DurabilityReport durability =
-        runOperation(connection, stub -> stub.checkReplicas(CheckRequest.getDefaultInstance()));
-    long problemCount = report.getProblemCount() + durability.getDeficitCount();
-    List<String> problems =
-        Stream.concat(
-                report.getProblemsList().stream(),
-                durability.getDeficitsList().stream().map(ReplicaWaiter::describeDeficit))
-            .toList();
-    output.printReport(
-        new Report()
-            .addField("range_count", report.getRangeCount())
-            .addField("file_count", report.getFileCount())
-            .addField("unreferenced_file_count", report.getUnreferencedFileCount())
-            .addField("replica_deficit_count", durability.getDeficitCount())
-            .addField("replica_deficit_age_seconds", durability.getMaxDeficitAgeSeconds())
-            .addField("problem_count", problemCount)
-            .addJsonField("problems", problems));
-    if (!output.isJson()) {
-      problems.forEach(System.out::println);
-    }
-    return problemCount == 0 ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
-  }
-
-  @Command(
       name = "await-replicas",
       description = "Wait until every needed file has three replicas, so that a DataNode may stop.",
       footer = "  froe admin await-replicas --timeout 10m")
@@ -353,7 +319,7 @@ public final class AdminCommand {
           client, connection.getTimeout(OPERATION_TIMEOUT), System.err::println);
     }
     System.out.println(
-        "Every file has three usable replicas. This counts responding DataNodes, and does not verify the checksums of closed files.");
+        "Every file has three usable replicas. This counts responding DataNodes; `admin check --verify` also verifies the checksums of closed files.");
   }
 
   @Command(

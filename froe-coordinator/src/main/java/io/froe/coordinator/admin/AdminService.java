@@ -48,6 +48,8 @@ import io.froe.protocol.TableList;
 import io.froe.protocol.TableQuery;
 import io.froe.protocol.TableUsageList;
 import io.froe.protocol.TimeReport;
+import io.froe.protocol.VerificationReport;
+import io.froe.protocol.VerificationRequest;
 import io.froe.protocol.VersionQuery;
 import io.froe.protocol.VersionReport;
 import io.froe.protocol.version.ProtocolVersion;
@@ -284,6 +286,12 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
   @Override
   public void checkReplicas(CheckRequest request, StreamObserver<DurabilityReport> observer) {
     answerCall(observer, term -> term.replicas().checkReplicas());
+  }
+
+  @Override
+  public void verifyReplicas(
+      VerificationRequest request, StreamObserver<VerificationReport> observer) {
+    answerCall(observer, term -> term.replicas().verifyReplicas(request));
   }
 
   @Override

@@ -24,15 +24,20 @@ final class DataFileScan implements FileScan {
     this.ranges = ranges;
   }
 
-  @Override
-  public void countReplicas(FileStore fileStore) throws IOException {
-    Map<String, FileId> unseenIdsByPath = new HashMap<>();
+  static Map<String, FileId> indexFiles(List<RangeDescriptor> ranges) {
+    Map<String, FileId> idsByPath = new HashMap<>();
     for (RangeDescriptor range : ranges) {
       for (DataFile file : range.getFilesList()) {
         FileId id = file.getId();
-        unseenIdsByPath.put(StorePaths.getDataFile(id.getIncarnation(), id.getNumber()), id);
+        idsByPath.put(StorePaths.getDataFile(id.getIncarnation(), id.getNumber()), id);
       }
     }
+    return idsByPath;
+  }
+
+  @Override
+  public void countReplicas(FileStore fileStore) throws IOException {
+    Map<String, FileId> unseenIdsByPath = indexFiles(ranges);
     fileStore.countReplicas(
         StorePaths.DATA_ROOT,
         count -> {

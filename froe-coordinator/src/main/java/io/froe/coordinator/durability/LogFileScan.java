@@ -35,11 +35,15 @@ final class LogFileScan implements FileScan {
     return path.substring(0, path.lastIndexOf('/'));
   }
 
+  static List<String> listDirectories(CatalogFiles catalogFiles) {
+    return List.of(catalogFiles.getDirectory(), MirrorDirectory.ROOT, StorePaths.LOG_ROOT);
+  }
+
   @Override
   public void countReplicas(FileStore fileStore) throws IOException {
-    fileStore.countReplicas(catalogFiles.getDirectory(), this::addCount);
-    fileStore.countReplicas(MirrorDirectory.ROOT, this::addCount);
-    fileStore.countReplicas(StorePaths.LOG_ROOT, this::addCount);
+    for (String directory : listDirectories(catalogFiles)) {
+      fileStore.countReplicas(directory, this::addCount);
+    }
   }
 
   @Override

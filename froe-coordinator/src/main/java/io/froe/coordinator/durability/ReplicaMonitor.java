@@ -1,18 +1,27 @@
 package io.froe.coordinator.durability;
 
+import static io.froe.coordinator.catalog.RequestErrors.checkRequest;
 import static io.froe.coordinator.catalog.RequestErrors.createError;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.collect.Comparators;
+import com.google.common.util.concurrent.MoreExecutors;
 import io.froe.coordinator.catalog.CatalogServer;
+import io.froe.coordinator.catalog.TableDecisions;
 import io.froe.coordinator.durability.ScanCycle.Deficit;
 import io.froe.coordinator.store.CatalogLog;
 import io.froe.protocol.DurabilityReport;
+import io.froe.protocol.RangeDescriptor;
+import io.froe.protocol.RangeSelection;
 import io.froe.protocol.ReplicaDeficit;
+import io.froe.protocol.VerificationReport;
+import io.froe.protocol.VerificationRequest;
+import io.froe.protocol.version.VersionGate;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Failures;
 import io.froe.runtime.filestore.FileStore;
 import io.grpc.Status;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -26,11 +35,16 @@ import java.util.stream.Stream;
  * so they have their own cycle, which stays short however many SSTables there are.
  *
  * <p>It waits for no catalog record, because none becomes durable with fewer than three DataNodes.
- * Confined to the event loop, except for {@link #checkReplicas}.
+ * Confined to the event loop, except for {@link #checkReplicas} and {@link #verifyReplicas}.
  */
 public final class ReplicaMonitor {
-  /** One for each cycle, and one for repairs. */
-  public static final int THREAD_COUNT = 3;
+  /** One for each cycle, one for repairs, and one for {@link VerificationAges}. */
+  public static final int THREAD_COUNT = 4;
+
+  /** One for a {@link VerificationPage}, and its workers. */
+  public static final int VERIFICATION_THREAD_COUNT = 1 + VerificationPage.THREAD_COUNT;
+
+  private static final long MIN_VERIFICATION_RATE = 1 << 20;
 
   /** Leaves the NameNode to the recoveries that follow a takeover. */
   private static final Duration FIRST_SCAN_DELAY = Duration.ofSeconds(15);
@@ -44,6 +58,12 @@ public final class ReplicaMonitor {
   private final CatalogLog log;
   private final ScanCycle logCycle;
   private final ScanCycle dataCycle;
+  private final FileStore fileStore;
+  private final VerificationAges verificationAges;
+  private final Executor verificationExecutor;
+
+  /** Concurrent pages could occupy all threads while they wait for their workers. */
+  private final Executor pageExecutor;
 
   /** {@code flusher} flushes all ranges of a server. */
   public ReplicaMonitor(
@@ -51,9 +71,14 @@ public final class ReplicaMonitor {
       FileStore fileStore,
       CatalogLog log,
       Executor executor,
+      Executor verificationExecutor,
       Function<CatalogServer, CompletableFuture<Void>> flusher) {
     this.environment = environment;
     this.log = log;
+    this.fileStore = fileStore;
+    this.verificationExecutor = verificationExecutor;
+    pageExecutor = MoreExecutors.newSequentialExecutor(verificationExecutor);
+    verificationAges = new VerificationAges(fileStore, log.getLoop(), executor);
     LogRepairer repairer = new LogRepairer(environment, fileStore, log, executor, flusher);
     logCycle =
         new ScanCycle(
@@ -76,12 +101,15 @@ public final class ReplicaMonitor {
   public void startScans() {
     logCycle.scheduleScan(FIRST_SCAN_DELAY);
     dataCycle.scheduleScan(FIRST_SCAN_DELAY);
+    verificationAges.startPolls();
   }
 
   /** Returns the totals of the latest scans, without the list of files. */
   public DurabilityReport getSummary() {
     long nowNanos = environment.getMonotonicNanos();
-    return DurabilityReport.newBuilder()
+    DurabilityReport.Builder report = DurabilityReport.newBuilder();
+    verificationAges.addAges(report);
+    return report
         .setDeficitCount(logCycle.getDeficits().size() + dataCycle.getDeficits().size())
         .setMinReplicaCount(Math.min(logCycle.getMinReplicaCount(), dataCycle.getMinReplicaCount()))
         .setMaxDeficitAgeSeconds(
@@ -100,18 +128,62 @@ public final class ReplicaMonitor {
     log.getLoop()
         .execute(
             () ->
-                CompletableFuture.allOf(logCycle.requestScan(), dataCycle.requestScan())
+                CompletableFuture.allOf(
+                        logCycle.requestScan(),
+                        dataCycle.requestScan(),
+                        verificationAges.pollAges())
                     .thenRun(() -> call.complete(createReport()))
                     .exceptionally(
                         failure -> {
-                          call.completeExceptionally(
-                              createError(
-                                  Status.FAILED_PRECONDITION,
-                                  "cannot read the file store: %s",
-                                  Failures.unwrapFailure(failure)));
+                          call.completeExceptionally(createStoreError(failure));
                           return null;
                         }));
     return call;
+  }
+
+  /** Thread-safe. */
+  public CompletableFuture<VerificationReport> verifyReplicas(VerificationRequest request) {
+    CompletableFuture<VerificationReport> call = log.getLoop().openCall();
+    CompletableFuture.completedFuture(request)
+        .thenComposeAsync(this::startPage, log.getLoop())
+        .thenApply(call::complete)
+        .exceptionally(failure -> call.completeExceptionally(Failures.unwrapFailure(failure)));
+    return call;
+  }
+
+  private CompletableFuture<VerificationReport> startPage(VerificationRequest request) {
+    VersionGate.checkFinalized(environment.getClusterVersion(), "admin check --verify");
+    checkRequest(
+        request.getBytesPerSecond() >= MIN_VERIFICATION_RATE,
+        Status.INVALID_ARGUMENT,
+        "the rate is bytesPerSecond=%s, expected at least 1MB",
+        request.getBytesPerSecond());
+    boolean hasTable = !request.getTable().isEmpty();
+    List<RangeDescriptor> ranges =
+        hasTable
+            ? List.copyOf(
+                TableDecisions.selectRanges(
+                    log.getCatalog(),
+                    RangeSelection.newBuilder().setTable(request.getTable()).build()))
+            : log.getCatalog().createSnapshot().listAllRanges();
+    List<String> directories = hasTable ? List.of() : LogFileScan.listDirectories(log.getFiles());
+    VerificationPage page = new VerificationPage(environment, fileStore, request);
+    return Environment.submitTask(
+        pageExecutor,
+        () -> {
+          try {
+            return page.verifyFiles(ranges, directories, verificationExecutor);
+          } catch (IOException e) {
+            throw createStoreError(e);
+          }
+        });
+  }
+
+  private static RuntimeException createStoreError(Throwable failure) {
+    return createError(
+        Status.FAILED_PRECONDITION,
+        "cannot read the file store: %s",
+        Failures.unwrapFailure(failure));
   }
 
   private DurabilityReport createReport() {

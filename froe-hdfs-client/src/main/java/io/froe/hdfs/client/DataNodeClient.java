@@ -6,13 +6,16 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Sets;
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.BoolValue;
+import com.google.protobuf.MessageLite;
 import io.froe.logservice.ReplicaReports;
 import io.froe.protocol.DiskStatus;
+import io.froe.protocol.DiskStatusRequest;
 import io.froe.protocol.ReplicaId;
 import io.froe.protocol.ReplicaLengths;
 import io.froe.protocol.VerifyPartRequest;
 import io.froe.runtime.filestore.ReplicaLostException;
 import io.froe.runtime.filestore.ReplicaReport;
+import io.froe.runtime.filestore.VerificationAge;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
@@ -20,8 +23,10 @@ import java.io.InterruptedIOException;
 import java.net.ConnectException;
 import java.net.SocketException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.function.IntConsumer;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.DFSUtilClient;
 import org.apache.hadoop.hdfs.client.impl.DfsClientConf;
@@ -87,8 +92,11 @@ public final class DataNodeClient implements Closeable {
   /**
    * Has {@code node} verify the checksums of its whole replica of a complete block, in one call for
    * each part. Throws if the outcome is unknown.
+   *
+   * @param throttle gets the length of each part before its call
    */
-  public boolean isReplicaIntact(DatanodeInfo node, ExtendedBlock block) throws IOException {
+  public boolean isReplicaIntact(DatanodeInfo node, ExtendedBlock block, IntConsumer throttle)
+      throws IOException {
     for (long offset = 0; offset < block.getNumBytes(); offset += VERIFIED_PART_LENGTH) {
       VerifyPartRequest part =
           VerifyPartRequest.newBuilder()
@@ -96,7 +104,8 @@ public final class DataNodeClient implements Closeable {
               .setOffset(offset)
               .setLength((int) Math.min(VERIFIED_PART_LENGTH, block.getNumBytes() - offset))
               .build();
-      BytesValue request = BytesValue.of(ByteString.copyFrom(part.toByteArray()));
+      throttle.accept(part.getLength());
+      BytesValue request = encodeRequest(part);
       if (!BoolValue.parseFrom(callExtension(node, proxy -> proxy.verifyPart(null, request)))
           .getValue()) {
         return false;
@@ -107,12 +116,27 @@ public final class DataNodeClient implements Closeable {
 
   /** Returns the duration of the node's slowest recent fsync. */
   Duration requestSyncDelay(DatanodeInfo node) throws IOException {
-    return Duration.ofNanos(requestDiskStatus(node).getSyncDelayNanos());
+    return Duration.ofNanos(
+        requestDiskStatus(node, DiskStatusRequest.getDefaultInstance()).getSyncDelayNanos());
   }
 
-  private DiskStatus requestDiskStatus(DatanodeInfo node) throws IOException {
+  /** Returns empty for a node that has not listed its replicas yet, or does not verify them. */
+  Optional<VerificationAge> requestVerificationAge(DatanodeInfo node) throws IOException {
+    DiskStatus status =
+        requestDiskStatus(
+            node, DiskStatusRequest.newBuilder().setIncludesVerification(true).build());
+    return status.hasVerificationAgeMillis()
+        ? Optional.of(
+            new VerificationAge(
+                Duration.ofMillis(status.getVerificationAgeMillis()),
+                Duration.ofMillis(status.getVerificationPeriodMillis())))
+        : Optional.empty();
+  }
+
+  private DiskStatus requestDiskStatus(DatanodeInfo node, DiskStatusRequest request)
+      throws IOException {
     return DiskStatus.parseFrom(
-        callExtension(node, proxy -> proxy.getDiskStatus(null, BytesValue.getDefaultInstance())));
+        callExtension(node, proxy -> proxy.getDiskStatus(null, encodeRequest(request))));
   }
 
   /** Returns whether the node served the last extension call that it answered. Never blocks. */
@@ -214,7 +238,11 @@ public final class DataNodeClient implements Closeable {
   }
 
   private static BytesValue encodeReplicaId(DatanodeInfo node, ExtendedBlock block) {
-    return BytesValue.of(ByteString.copyFrom(createReplicaId(node, block).toByteArray()));
+    return encodeRequest(createReplicaId(node, block));
+  }
+
+  private static BytesValue encodeRequest(MessageLite request) {
+    return BytesValue.of(ByteString.copyFrom(request.toByteArray()));
   }
 
   private static ReplicaId createReplicaId(DatanodeInfo node, ExtendedBlock block) {

@@ -14,7 +14,9 @@ import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.LogReplica;
 import io.froe.runtime.filestore.ReadableFile;
 import io.froe.runtime.filestore.ReplicaCount;
+import io.froe.runtime.filestore.ReplicaVerification;
 import io.froe.runtime.filestore.UnlistedReplicasException;
+import io.froe.runtime.filestore.VerificationAge;
 import io.froe.runtime.filestore.WritableFile;
 import java.io.Closeable;
 import java.io.FileNotFoundException;
@@ -27,6 +29,7 @@ import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -37,6 +40,7 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.CreateFlag;
 import org.apache.hadoop.fs.FileSystem;
@@ -88,6 +92,7 @@ final class PlainHdfsStore implements FileStore, Closeable {
   private final StockDaemonDetector stockDaemonDetector;
   private final DataNodeProber prober;
   private final ReplicaPlacer placer;
+  private final ReplicaVerifier verifier;
   private final HdfsReadableFile.Context readContext;
   private final @Nullable LocalReplicas localReplicas;
 
@@ -124,6 +129,7 @@ final class PlainHdfsStore implements FileStore, Closeable {
     stockDaemonDetector = new StockDaemonDetector(client, dataNodeClient);
     prober = new DataNodeProber(dataNodeClient, responseTimeout, probeExecutor);
     placer = new ReplicaPlacer(client, prober, responseTimeout);
+    verifier = new ReplicaVerifier(client, dataNodeClient, prober, probeExecutor);
     localReplicas =
         settings.get(HdfsSettings.LOCAL_READS)
             ? new LocalReplicas(
@@ -350,6 +356,17 @@ final class PlainHdfsStore implements FileStore, Closeable {
   public void countReplicas(String directory, Consumer<ReplicaCount> consumer) throws IOException {
     new ReplicaScan(client, dataNodeClient, prober, probeExecutor, root)
         .countReplicas(directory, placer.listLiveNodes(), consumer);
+  }
+
+  @Override
+  public List<ReplicaVerification> verifyReplicas(
+      String path, Predicate<String> nodeFilter, long bytesPerSecond) throws IOException {
+    return verifier.verifyReplicas(resolvePath(path), nodeFilter, bytesPerSecond);
+  }
+
+  @Override
+  public Map<String, Optional<VerificationAge>> listVerificationAges() throws IOException {
+    return verifier.listVerificationAges(placer.listLiveNodes());
   }
 
   @Override

@@ -70,6 +70,27 @@ public final class HdfsDaemonSettings {
           "10s",
           "Time over which a DataNode spreads the freeing of large deleted files, so that it does"
               + " not delay log syncs. 0: at once.");
+  public static final Setting<Duration> VERIFICATION_PERIOD =
+      new Setting<>(
+          "datanode.verification-period",
+          "7d",
+          "Time within which a DataNode verifies the checksums of each replica of a closed file.",
+          text -> {
+            Duration period = Setting.parseDuration(text);
+            checkArgument(period.toSeconds() >= 1, "expected at least 1s");
+            return period;
+          });
+  public static final Setting<Long> VERIFICATION_RATE =
+      new Setting<>(
+          "datanode.verification-rate",
+          "16MB",
+          "Bytes a second that a DataNode reads at most for datanode.verification-period. The defaults"
+              + " cover 8TB for each DataNode.",
+          text -> {
+            long rate = Setting.parseSize(text);
+            checkArgument(rate > 0, "expected a positive size");
+            return rate;
+          });
 
   public static final Setting<List<URI>> STATUS_PAGES =
       new Setting<>(

@@ -7,6 +7,7 @@ import com.google.protobuf.BoolValue;
 import io.froe.hdfs.client.DataNodeExtensionProtocol;
 import io.froe.hdfs.extension.ExtensionService;
 import io.froe.protocol.DiskStatus;
+import io.froe.protocol.DiskStatusRequest;
 import io.froe.protocol.ReplicaId;
 import io.froe.protocol.ReplicaLengths;
 import io.froe.protocol.VerifyPartRequest;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.util.Set;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.hdfs.server.datanode.DataNode;
+import org.apache.hadoop.hdfs.server.datanode.ReplicaInfo;
 import org.apache.hadoop.hdfs.server.datanode.ReplicaNotFoundException;
 import org.apache.hadoop.hdfs.server.datanode.fsdataset.FsDatasetSpi;
 import org.apache.hadoop.ipc.RetriableException;
@@ -22,10 +24,13 @@ import org.apache.hadoop.ipc.RetriableException;
 public final class DataNodeExtensionService {
   private final DataNode dataNode;
   private final ReplicaLossCheck lossCheck;
+  private final ClosedReplicaScanner scanner;
 
-  private DataNodeExtensionService(DataNode dataNode, ReplicaLossCheck lossCheck) {
+  private DataNodeExtensionService(
+      DataNode dataNode, ReplicaLossCheck lossCheck, ClosedReplicaScanner scanner) {
     this.dataNode = dataNode;
     this.lossCheck = lossCheck;
+    this.scanner = scanner;
   }
 
   /**
@@ -34,9 +39,14 @@ public final class DataNodeExtensionService {
    * @param allowedUsers the short names of the Kerberos principals that may call it
    */
   public static void registerService(
-      DataNode dataNode, ReplicaLossCheck lossCheck, Set<String> allowedUsers) throws IOException {
+      DataNode dataNode,
+      ReplicaLossCheck lossCheck,
+      ClosedReplicaScanner scanner,
+      Set<String> allowedUsers)
+      throws IOException {
     new ExtensionService(
-            allowedUsers, new DataNodeExtensionService(dataNode, lossCheck).createHandlers())
+            allowedUsers,
+            new DataNodeExtensionService(dataNode, lossCheck, scanner).createHandlers())
         .registerProtocol(
             dataNode.getConf(),
             dataNode.ipcServer,
@@ -55,10 +65,16 @@ public final class DataNodeExtensionService {
         request ->
             getDataset().getFence().verifyReplica(resolveBlock(ReplicaId.parseFrom(request))),
         "getDiskStatus",
-        request ->
-            DiskStatus.newBuilder()
-                .setSyncDelayNanos(getDataset().getDelayMonitor().getDelayNanos())
-                .build());
+        request -> getDiskStatus(DiskStatusRequest.parseFrom(request)));
+  }
+
+  private DiskStatus getDiskStatus(DiskStatusRequest request) throws IOException {
+    DiskStatus.Builder status =
+        DiskStatus.newBuilder().setSyncDelayNanos(getDataset().getDelayMonitor().getDelayNanos());
+    if (request.getIncludesVerification()) {
+      scanner.addVerificationAge(status);
+    }
+    return status.build();
   }
 
   /** A sealer takes {@link ReplicaNotFoundException} for proof that the replica is lost. */
@@ -72,10 +88,8 @@ public final class DataNodeExtensionService {
   }
 
   private BoolValue verifyPart(VerifyPartRequest part) throws IOException {
-    return BoolValue.of(
-        getDataset()
-            .getFence()
-            .isPartIntact(resolveBlock(part.getReplica()), part.getOffset(), part.getLength()));
+    ReplicaInfo replica = getDataset().getFence().findReplica(resolveBlock(part.getReplica()));
+    return BoolValue.of(scanner.verifyPart(replica, part.getOffset(), part.getLength()));
   }
 
   private GuardedDataset getDataset() throws RetriableException {

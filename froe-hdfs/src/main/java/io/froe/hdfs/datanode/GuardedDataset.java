@@ -1,8 +1,10 @@
 package io.froe.hdfs.datanode;
 
+import com.google.common.collect.Sets;
 import io.froe.protocol.ReplicaLengths;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Set;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.StorageType;
 import org.apache.hadoop.hdfs.ExtendedBlockId;
@@ -32,6 +34,7 @@ final class GuardedDataset {
   private final SyncDelayMonitor delayMonitor;
   private final AbandonedReplicaReporter reporter;
   private final GradualDeleter deleter;
+  private final Set<String> blockPoolIds = Sets.newConcurrentHashSet();
   private final ReplicaProxies proxies;
 
   GuardedDataset(
@@ -66,7 +69,12 @@ final class GuardedDataset {
     } finally {
       // The DataNode continues without a volume that has failed.
       reporter.addLoadedReplicas(blockPoolId);
+      blockPoolIds.add(blockPoolId);
     }
+  }
+
+  Set<String> getBlockPoolIds() {
+    return blockPoolIds;
   }
 
   public ReplicaHandler createRbw(

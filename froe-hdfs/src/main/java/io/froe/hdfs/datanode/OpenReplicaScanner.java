@@ -1,12 +1,9 @@
 package io.froe.hdfs.datanode;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.io.ByteStreams;
 import java.io.DataInputStream;
-import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -16,8 +13,7 @@ import org.apache.hadoop.hdfs.server.datanode.ReplicaInfo;
 import org.apache.hadoop.util.DataChecksum;
 
 /**
- * Verifies the checksums of open replicas, which HDFS's block scanner skips, and of others on
- * request. Thread-safe.
+ * Verifies the checksums of open replicas, which {@link ClosedReplicaScanner} skips. Thread-safe.
  */
 final class OpenReplicaScanner {
   private static final int MAX_STEP_LENGTH = 4 << 20;
@@ -32,33 +28,18 @@ final class OpenReplicaScanner {
   void verifyNextPart(ReplicaInfo replica, long syncedLength) throws IOException {
     long offset = offsetsByBlockId.asMap().getOrDefault(replica.getBlockId(), 0L);
     long end = Math.min(syncedLength, offset + MAX_STEP_LENGTH);
-    verifyBytes(replica, offset, end, /* includesPartialChunk= */ false);
+    verifyBytes(replica, offset, end);
     offsetsByBlockId.put(replica.getBlockId(), end < syncedLength ? end : 0);
   }
 
-  /** Returns whether a finalized replica has these bytes, with valid checksums. */
-  static boolean isPartIntact(ReplicaInfo replica, long offset, int length) throws IOException {
-    checkArgument(length <= MAX_STEP_LENGTH, "length=%s exceeds %s", length, MAX_STEP_LENGTH);
-    try {
-      verifyBytes(replica, offset, offset + length, /* includesPartialChunk= */ true);
-      return true;
-    } catch (FileNotFoundException e) {
-      // An open also fails for causes outside the replica, such as too many open files.
-      throw e;
-    } catch (IOException e) {
-      return false;
-    }
-  }
-
-  private static void verifyBytes(
-      ReplicaInfo replica, long offset, long end, boolean includesPartialChunk) throws IOException {
+  private static void verifyBytes(ReplicaInfo replica, long offset, long end) throws IOException {
     try (InputStream data = replica.getDataInputStream(offset);
         DataInputStream checksums = new DataInputStream(replica.getMetadataInputStream(0))) {
       DataChecksum checksum = BlockMetadataHeader.readHeader(checksums).getChecksum();
       int chunkLength = checksum.getBytesPerChecksum();
       int length = (int) Math.max(0, end - offset);
-      length -= includesPartialChunk ? 0 : length % chunkLength;
-      int chunkCount = (length + chunkLength - 1) / chunkLength;
+      length -= length % chunkLength;
+      int chunkCount = length / chunkLength;
       checksums.skipNBytes(offset / chunkLength * checksum.getChecksumSize());
       checksum.verifyChunkedSums(
           readBytes(data, length),

@@ -64,10 +64,6 @@ final class ReplicaFence {
     return lengths;
   }
 
-  boolean isPartIntact(ExtendedBlock block, long offset, int length) throws IOException {
-    return OpenReplicaScanner.isPartIntact(findReplica(block), offset, length);
-  }
-
   ReplicaLengths inspectReplica(ExtendedBlock block) throws IOException {
     OptionalLong notedLength = findNotedLength(ExtendedBlockId.fromExtendedBlock(block));
     ReplicaInfo replica = findReplica(block);
@@ -167,7 +163,7 @@ final class ReplicaFence {
   }
 
   @SuppressWarnings("deprecation") // No other method returns a replica in any state.
-  private ReplicaInfo findReplica(ExtendedBlock block) throws ReplicaNotFoundException {
+  ReplicaInfo findReplica(ExtendedBlock block) throws ReplicaNotFoundException {
     if (dataset.getReplica(block.getBlockPoolId(), block.getBlockId())
             instanceof ReplicaInfo replica
         && replica.getState() != ReplicaState.TEMPORARY

@@ -175,7 +175,7 @@ public final class CorruptReplicaRemover {
   /** Returns whether the replica is intact, or empty if its node cannot tell. */
   private Optional<Boolean> verifyReplica(DatanodeDescriptor node, ExtendedBlock block) {
     try {
-      return Optional.of(client.isReplicaIntact(node, block));
+      return Optional.of(client.isReplicaIntact(node, block, length -> {}));
     } catch (IOException e) {
       logger.warn("Cannot verify block={} on node={}: {}", block, node, e.toString());
       return Optional.empty();

@@ -3,7 +3,10 @@ package io.froe.runtime.filestore;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * The directories and closed files of a replicated store. Paths are absolute within the cluster's
@@ -79,4 +82,19 @@ public interface FileNamespace {
    * or deleted meanwhile may be left out.
    */
   void countReplicas(String directory, Consumer<ReplicaCount> consumer) throws IOException;
+
+  /**
+   * Has the storage nodes verify the checksums of their replicas of a closed file. {@link
+   * #countReplicas} then omits the corrupt ones, which the store replaces.
+   *
+   * @param nodeFilter selects storage nodes by name
+   * @param bytesPerSecond limits each node's reads for all concurrent calls together
+   */
+  List<ReplicaVerification> verifyReplicas(
+      String path, Predicate<String> nodeFilter, long bytesPerSecond) throws IOException;
+
+  /** Returns an entry for each live storage node, which is empty if the node reports no age. */
+  default Map<String, Optional<VerificationAge>> listVerificationAges() throws IOException {
+    return Map.of();
+  }
 }

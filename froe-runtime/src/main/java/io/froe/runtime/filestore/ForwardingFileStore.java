@@ -3,8 +3,10 @@ package io.froe.runtime.filestore;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Passes every call to another store. A subclass overrides those that it changes. */
 public abstract class ForwardingFileStore implements FileStore {
@@ -114,6 +116,17 @@ public abstract class ForwardingFileStore implements FileStore {
   @Override
   public Set<String> listClosedFiles(String path) throws IOException {
     return delegate.listClosedFiles(path);
+  }
+
+  @Override
+  public List<ReplicaVerification> verifyReplicas(
+      String path, Predicate<String> nodeFilter, long bytesPerSecond) throws IOException {
+    return delegate.verifyReplicas(path, nodeFilter, bytesPerSecond);
+  }
+
+  @Override
+  public Map<String, Optional<VerificationAge>> listVerificationAges() throws IOException {
+    return delegate.listVerificationAges();
   }
 
   @Override

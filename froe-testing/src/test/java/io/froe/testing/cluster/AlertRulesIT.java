@@ -41,6 +41,7 @@ class AlertRulesIT {
       LastReplica          froe_coordinator_replica_deficit_largest          1x20     2x20
       CatalogCopyStale     froe_coordinator_catalog_copy_age_seconds         1x20     301x20
       ReplicaScanStale     froe_coordinator_replica_scan_age_seconds         90x20    901x20
+      VerificationOverdue  froe_coordinator_replica_verification_overdue_nodes 0x20   1x20
       SlowWrites  froe_request_duration_seconds_bucket{method="WriteRows",le="1.0"}  0+9x20 0+5x20
       -           froe_request_duration_seconds_bucket{method="WriteRows",le="2.5"}  0+9x20 0+9x20
       -           froe_request_duration_seconds_bucket{method="WriteRows",le="+Inf"} 0+9x20 0+9x20

@@ -132,6 +132,9 @@ class CommandLineIT {
     runCommand("admin flush --table steered ENDPOINT");
     runCommand("admin compact --table steered ENDPOINT");
     assertThat(runCommand("admin check --json ENDPOINT")).contains("\"problem_count\":0");
+    assertThat(runCommand("admin check --verify --table steered --json ENDPOINT"))
+        .containsPattern("\"intact_replica_count\":[1-9]")
+        .containsPattern("\"oldest_verification_age_seconds\":[0-9]");
     assertThat(runCommand("count steered ENDPOINT")).isEqualTo("2\n");
   }
 

@@ -17,6 +17,7 @@ import io.froe.runtime.Environment;
 import io.froe.runtime.filestore.LogReplica;
 import io.froe.runtime.filestore.ReadableFile;
 import io.froe.runtime.filestore.ReplicaReport;
+import io.froe.runtime.filestore.ReplicaVerification;
 import io.froe.runtime.filestore.WritableFile;
 import io.froe.runtime.process.Polling;
 import io.froe.testing.cluster.StalledDiskPlugin;
@@ -45,7 +46,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The fence and the reads of open files on three DataNodes, below the level of the sealer. */
 @Tag("full")
@@ -291,9 +291,6 @@ class ReplicaFenceIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/unread-corrupt-replica-counts.md",
-      withExceptions = AssertionError.class)
   void countsNoCorruptReplicaOfAClosedFile() throws IOException {
     String path = "/corrupt-closed/file";
     hdfs.store.createDirectories("/corrupt-closed");
@@ -303,6 +300,11 @@ class ReplicaFenceIT {
 
     corruptBlockFile(findBlockFiles(path).get(0));
 
+    assertThat(hdfs.store.verifyReplicas(path, node -> true, 1 << 20))
+        .hasSize(3)
+        .filteredOn(result -> result.problem().isPresent())
+        .containsExactly(
+            ReplicaVerification.createResult(getDataNodes().get(0).getEndpoint(), false));
     assertThat(hdfs.countReplicas("/corrupt-closed")).containsEntry(path, 2);
   }
 

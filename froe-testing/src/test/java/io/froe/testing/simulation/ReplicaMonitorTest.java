@@ -1,17 +1,21 @@
 package io.froe.testing.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.froe.protocol.AdminServiceGrpc;
 import io.froe.protocol.CheckRequest;
 import io.froe.protocol.DurabilityReport;
 import io.froe.protocol.ReplicaDeficit;
+import io.froe.protocol.VerificationReport;
+import io.froe.protocol.VerificationRequest;
 import io.froe.runtime.filestore.StorePaths;
 import io.froe.simulation.Breakpoint;
 import io.froe.simulation.FileOperation;
 import io.froe.simulation.StorageNode;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -134,6 +138,42 @@ final class ReplicaMonitorTest {
     awaitReplicas();
 
     assertThat(cluster.getHdfs().listFiles("/mirror/state-")).isNotEmpty().doesNotContain(path);
+  }
+
+  @Test
+  void verifiesOnlyTheSelectedReplicas() throws IOException {
+    startCluster(builder.setDataNodeCount(3));
+    table.flushRanges("");
+    String path = cluster.getHdfs().listFiles("/data/").get(0);
+    List<StorageNode> nodes = cluster.getHdfs().getReplicaNodes(path);
+    cluster.getHdfs().corruptReplica(path, 0, 0, /* isSilent= */ false);
+
+    VerificationReport intact = verifyReplicas(nodes.get(1).getHost(), "");
+    assertThat(intact.getIntactReplicaCount()).isPositive();
+    assertThat(intact.getProblemsList()).isEmpty();
+    assertThat(verifyReplicas("", path).getProblemsList()).isEmpty();
+    assertThat(checkReplicas().getDeficitsList()).isEmpty();
+
+    assertThat(verifyReplicas(nodes.get(0).getHost(), "").getProblemsList())
+        .singleElement()
+        .asString()
+        .contains(path, "is corrupt");
+    assertThat(checkReplicas().getDeficitsList())
+        .map(ReplicaDeficit::getPath)
+        .containsExactly(path);
+    assertThatThrownBy(() -> verifyReplicas("missing", "")).hasMessageContaining("host=missing");
+  }
+
+  private VerificationReport verifyReplicas(String host, String pageToken) {
+    return cluster
+        .getAdmin()
+        .call(
+            AdminServiceGrpc.getVerifyReplicasMethod(),
+            VerificationRequest.newBuilder()
+                .setHost(host)
+                .setPageToken(pageToken)
+                .setBytesPerSecond(1 << 20)
+                .build());
   }
 
   private void startCluster(SimulatedCluster.Builder configuredBuilder) throws IOException {
