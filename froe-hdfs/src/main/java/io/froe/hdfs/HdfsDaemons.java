@@ -17,6 +17,7 @@ import io.froe.hdfs.datanode.DiskRollbackGuard;
 import io.froe.hdfs.datanode.GuardedDatasetFactory;
 import io.froe.hdfs.datanode.ReplicaLossCheck;
 import io.froe.hdfs.datanode.SmallBlockVolumePolicy;
+import io.froe.hdfs.extension.HadoopInternals;
 import io.froe.hdfs.failover.EpochMonitor;
 import io.froe.hdfs.failover.FailoverController;
 import io.froe.hdfs.journalnode.JournalNodeClient;
@@ -87,6 +88,7 @@ public final class HdfsDaemons {
   private HdfsDaemons(Settings settings) {
     this.settings = settings;
     configuration = HdfsDefaults.createConfiguration(settings);
+    HadoopInternals.resolveMembers();
     nameNodes =
         HdfsDefaults.getNameNodeAddresses(settings).stream().map(HostAndPort::fromString).toList();
     journalNodes = settings.get(HdfsDaemonSettings.JOURNAL_ENDPOINTS);

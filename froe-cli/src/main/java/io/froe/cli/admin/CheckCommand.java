@@ -2,16 +2,16 @@ package io.froe.cli.admin;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.froe.cli.command.OutputOptions;
 import io.froe.cli.command.ConnectionOptions;
 import io.froe.cli.command.ExitCodes;
+import io.froe.cli.command.OutputOptions;
 import io.froe.cli.command.Report;
+import io.froe.protocol.CheckReport;
 import io.froe.protocol.CheckRequest;
 import io.froe.protocol.DurabilityReport;
 import io.froe.protocol.VerificationReport;
 import io.froe.protocol.VerificationRequest;
 import io.froe.runtime.Setting;
-import io.froe.protocol.CheckReport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -86,6 +86,7 @@ public final class HdfsDefaults {
 
   /** Returns the configuration to which a NameNode or DataNode adds its own addresses and paths. */
   public static Configuration createConfiguration(Settings settings) {
+    HadoopVersion.checkVersion(HdfsConfiguration.class.getClassLoader());
     Configuration configuration = new HdfsConfiguration();
     String confDirectory = settings.get(HdfsSettings.HADOOP_CONF_DIRECTORY);
     if (!confDirectory.isEmpty()) {

@@ -2,9 +2,9 @@ package io.froe.hdfs.datanode;
 
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.froe.hdfs.extension.HadoopInternals;
 import io.froe.runtime.process.DaemonThreads;
 import java.io.IOException;
-import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.Set;
 import org.apache.hadoop.hdfs.ExtendedBlockId;
@@ -27,20 +27,11 @@ final class AbandonedReplicaReporter {
 
   private final DataNode dataNode;
   private final FsDatasetSpi<?> dataset;
-  private final Method notifyMethod;
   private final Set<ExtendedBlockId> blockIds = Sets.newConcurrentHashSet();
 
   AbandonedReplicaReporter(DataNode dataNode, FsDatasetSpi<?> dataset) {
     this.dataNode = dataNode;
     this.dataset = dataset;
-    try {
-      notifyMethod =
-          DataNode.class.getDeclaredMethod(
-              "notifyNamenodeReceivingBlock", ExtendedBlock.class, String.class);
-    } catch (NoSuchMethodException e) {
-      throw new IllegalStateException("this version of Hadoop is not supported", e);
-    }
-    notifyMethod.setAccessible(true);
   }
 
   void startReporting() {
@@ -80,8 +71,9 @@ final class AbandonedReplicaReporter {
             replica.getNumBytes(),
             replica.getGenerationStamp());
     try {
-      notifyMethod.invoke(dataNode, block, replica.getStorageUuid());
-    } catch (ReflectiveOperationException e) {
+      HadoopInternals.NOTIFY_RECEIVING_BLOCK.invokeMethod(
+          dataNode, block, replica.getStorageUuid());
+    } catch (IllegalStateException e) {
       logger.warn("Cannot report the replica of block={}", block, e);
     }
   }

@@ -1,12 +1,11 @@
 package io.froe.hdfs.failover;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.froe.hdfs.extension.HadoopInternals;
 import io.froe.hdfs.journalnode.JournalNodeClient;
 import io.froe.runtime.process.DaemonThreads;
 import java.time.Duration;
 import java.util.List;
-import org.apache.commons.lang3.reflect.FieldUtils;
-import org.apache.commons.lang3.reflect.MethodUtils;
 import org.apache.hadoop.hdfs.qjournal.client.QuorumJournalManager;
 import org.apache.hadoop.hdfs.server.namenode.JournalSet;
 import org.apache.hadoop.hdfs.server.namenode.NameNode;
@@ -57,24 +56,19 @@ public record EpochMonitor(NameNode nameNode, JournalNodeClient journalNode) {
   }
 
   /** Hadoop's getter throws during a transition to active, while the field is still negative. */
-  static long readEpoch(QuorumJournalManager manager) throws ReflectiveOperationException {
-    Object loggers = FieldUtils.readField(manager, "loggers", true);
-    return (Long) FieldUtils.readField(loggers, "myEpoch", true);
+  static long readEpoch(QuorumJournalManager manager) {
+    return (Long)
+        HadoopInternals.LOGGERS_EPOCH.readValue(HadoopInternals.JOURNAL_LOGGERS.readValue(manager));
   }
 
   /** Returns a negative number unless this NameNode has started an epoch. */
   private long getWriterEpoch() {
     JournalSet journals = nameNode.getNamesystem().getEditLog().getJournalSet();
-    try {
-      for (Object manager :
-          (List<?>) MethodUtils.invokeMethod(journals, true, "getJournalManagers")) {
-        if (manager instanceof QuorumJournalManager quorumManager) {
-          return readEpoch(quorumManager);
-        }
+    for (Object manager : (List<?>) HadoopInternals.GET_JOURNAL_MANAGERS.invokeMethod(journals)) {
+      if (manager instanceof QuorumJournalManager quorumManager) {
+        return readEpoch(quorumManager);
       }
-      return -1;
-    } catch (ReflectiveOperationException e) {
-      throw new IllegalStateException("this version of Hadoop is not supported", e);
     }
+    return -1;
   }
 }

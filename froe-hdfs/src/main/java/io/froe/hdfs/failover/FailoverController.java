@@ -4,6 +4,7 @@ import com.google.common.base.Joiner;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.froe.hdfs.config.HdfsDaemonSettings;
+import io.froe.hdfs.extension.HadoopInternals;
 import io.froe.hdfs.journalnode.JournalNodeClient;
 import io.froe.hdfs.namenode.GuardedNameNode;
 import io.froe.runtime.RuntimeSettings;
@@ -15,7 +16,6 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.RetryForever;
@@ -187,13 +187,9 @@ public final class FailoverController {
 
   private static boolean isDisconnected(DFSZKFailoverController controller) {
     ActiveStandbyElector elector = controller.getElectorForTests();
-    try {
-      return elector != null
-          && FieldUtils.readField(elector, "zkClient", true) instanceof ZooKeeper session
-          && !session.getState().isConnected();
-    } catch (IllegalAccessException e) {
-      throw new IllegalStateException("this version of Hadoop is not supported", e);
-    }
+    return elector != null
+        && HadoopInternals.ELECTOR_SESSION.readValue(elector) instanceof ZooKeeper session
+        && !session.getState().isConnected();
   }
 
   /** HDFS fails every election while the last active NameNode's address is not a configured one. */

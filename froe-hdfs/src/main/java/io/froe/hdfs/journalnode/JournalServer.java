@@ -10,6 +10,7 @@ import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.Empty;
 import io.froe.hdfs.extension.ExtensionService;
+import io.froe.hdfs.extension.HadoopInternals;
 import io.froe.hdfs.version.StoredVersion;
 import io.froe.protocol.DaemonVersionRequest;
 import io.froe.protocol.HeartbeatCount;
@@ -24,12 +25,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.qjournal.client.AcknowledgmentLimit;
 import org.apache.hadoop.hdfs.qjournal.server.GatedJournalNode;
 import org.apache.hadoop.hdfs.qjournal.server.Journal;
-import org.apache.hadoop.hdfs.server.namenode.TransferFsImage;
 import org.apache.hadoop.ipc.RetriableException;
 import org.apache.hadoop.ipc.Server;
 import org.jspecify.annotations.Nullable;
@@ -125,11 +124,7 @@ public final class JournalServer {
 
   /** A recovery downloads a segment under the journal's monitor, and no property bounds that. */
   static void setDownloadTimeout(int timeoutMillis) {
-    try {
-      FieldUtils.writeStaticField(TransferFsImage.class, "timeout", timeoutMillis, true);
-    } catch (IllegalAccessException e) {
-      throw new IllegalStateException("this version of Hadoop is not supported", e);
-    }
+    HadoopInternals.IMAGE_TRANSFER_TIMEOUT.writeStaticValue(timeoutMillis);
   }
 
   private synchronized void openJournal() throws IOException {

@@ -3,9 +3,9 @@ package io.froe.hdfs.namenode;
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.froe.hdfs.client.DataNodeClient;
+import io.froe.hdfs.extension.HadoopInternals;
 import io.froe.runtime.process.DaemonThreads;
 import java.io.IOException;
-import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
@@ -16,16 +16,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import org.apache.commons.lang3.reflect.FieldUtils;
-import org.apache.commons.lang3.reflect.MethodUtils;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.client.impl.DfsClientConf;
 import org.apache.hadoop.hdfs.protocol.Block;
-import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.hdfs.server.blockmanagement.BlockInfo;
 import org.apache.hadoop.hdfs.server.blockmanagement.BlockManager;
-import org.apache.hadoop.hdfs.server.blockmanagement.CorruptReplicasMap;
 import org.apache.hadoop.hdfs.server.blockmanagement.DatanodeDescriptor;
 import org.apache.hadoop.hdfs.server.blockmanagement.DatanodeStorageInfo;
 import org.apache.hadoop.hdfs.server.blockmanagement.NumberReplicas;
@@ -72,14 +68,14 @@ public final class CorruptReplicaRemover {
             Uninterruptibles.sleepUninterruptibly(CHECK_INTERVAL);
             try {
               checkBlocks();
-            } catch (ReflectiveOperationException | RuntimeException e) {
+            } catch (RuntimeException e) {
               logger.warn("Cannot check for corrupt replicas", e);
             }
           }
         });
   }
 
-  private void checkBlocks() throws ReflectiveOperationException {
+  private void checkBlocks() {
     Set<Block> earlierBlocks = deficientBlocks;
     deficientBlocks = new HashSet<>();
     for (Block block : listCorruptBlocks()) {
@@ -95,13 +91,11 @@ public final class CorruptReplicaRemover {
     }
   }
 
-  private List<Block> listCorruptBlocks() throws ReflectiveOperationException {
+  private List<Block> listCorruptBlocks() {
     nameNode.getNamesystem().readLock(RwLockMode.GLOBAL);
     try {
       var blocks =
-          (Collection<?>)
-              MethodUtils.invokeMethod(
-                  getCorruptReplicaMap(), /* forceAccess= */ true, "getCorruptBlocksSet");
+          (Collection<?>) HadoopInternals.GET_CORRUPT_BLOCKS.invokeMethod(getCorruptReplicaMap());
       return blocks.stream().map(Block.class::cast).toList();
     } finally {
       nameNode.getNamesystem().readUnlock(RwLockMode.GLOBAL, "listCorruptBlocks");
@@ -139,7 +133,7 @@ public final class CorruptReplicaRemover {
   }
 
   /** Holds no lock while the DataNodes read. */
-  private void repairBlock(Replicas replicas) throws ReflectiveOperationException {
+  private void repairBlock(Replicas replicas) {
     Supplier<Boolean> hasIntactSource =
         Suppliers.memoize(
             () ->
@@ -182,37 +176,24 @@ public final class CorruptReplicaRemover {
     }
   }
 
-  private Object getCorruptReplicaMap() throws ReflectiveOperationException {
-    return FieldUtils.readField(manager, "corruptReplicas", /* forceAccess= */ true);
+  private Object getCorruptReplicaMap() {
+    return HadoopInternals.CORRUPT_REPLICAS.readValue(manager);
   }
 
-  private void withdrawReport(BlockInfo block, DatanodeDescriptor node)
-      throws ReflectiveOperationException {
+  private void withdrawReport(BlockInfo block, DatanodeDescriptor node) {
     logger.warn(
         "The replica of block={} on node={} was reported as corrupt, but is intact", block, node);
-    Method remove =
-        CorruptReplicasMap.class.getDeclaredMethod(
-            "removeFromCorruptReplicasMap", BlockInfo.class, DatanodeDescriptor.class);
-    remove.setAccessible(true);
-    remove.invoke(getCorruptReplicaMap(), block, node);
+    HadoopInternals.REMOVE_CORRUPTION_REPORT.invokeMethod(getCorruptReplicaMap(), block, node);
     // The block's priority for a copy depends on its count of live replicas.
-    Method update =
-        BlockManager.class.getDeclaredMethod(
-            "updateNeededReconstructions", BlockInfo.class, int.class, int.class);
-    update.setAccessible(true);
-    update.invoke(manager, block, 1, 0);
+    HadoopInternals.UPDATE_RECONSTRUCTIONS.invokeMethod(manager, block, 1, 0);
   }
 
-  private void removeCorruptReplica(BlockInfo block, DatanodeDescriptor node)
-      throws ReflectiveOperationException {
+  private void removeCorruptReplica(BlockInfo block, DatanodeDescriptor node) {
     logger.warn(
         "Deleting the corrupt replica of block={} on node={}, so that HDFS replaces it",
         block,
         node);
-    Method invalidate =
-        BlockManager.class.getDeclaredMethod("addToInvalidates", Block.class, DatanodeInfo.class);
-    invalidate.setAccessible(true);
-    invalidate.invoke(manager, new Block(block), node);
+    HadoopInternals.INVALIDATE_REPLICA.invokeMethod(manager, new Block(block), node);
     manager.removeStoredBlock(block, node);
   }
 }

@@ -1,8 +1,7 @@
 package io.froe.hdfs.namenode;
 
+import io.froe.hdfs.extension.HadoopInternals;
 import java.io.IOException;
-import java.lang.reflect.Method;
-import org.apache.hadoop.hdfs.server.namenode.FSEditLog;
 import org.apache.hadoop.hdfs.server.namenode.FSNamesystem;
 import org.apache.hadoop.hdfs.server.namenode.NameNode.OperationCategory;
 import org.apache.hadoop.hdfs.util.RwLockMode;
@@ -17,18 +16,8 @@ final class JournalBarrier {
 
   private final FSNamesystem namesystem;
 
-  /** Unlike {@code setTimes}, it needs no permission and works in safe mode. */
-  private final Method logTimesMethod;
-
   JournalBarrier(FSNamesystem namesystem) {
     this.namesystem = namesystem;
-    try {
-      logTimesMethod =
-          FSEditLog.class.getDeclaredMethod("logTimes", String.class, long.class, long.class);
-    } catch (NoSuchMethodException e) {
-      throw new IllegalStateException("this version of Hadoop is not supported", e);
-    }
-    logTimesMethod.setAccessible(true);
   }
 
   /**
@@ -39,9 +28,9 @@ final class JournalBarrier {
     namesystem.writeLock(RwLockMode.FS);
     try {
       namesystem.checkOperation(OperationCategory.WRITE);
-      logTimesMethod.invoke(namesystem.getEditLog(), "/", UNCHANGED_TIME, UNCHANGED_TIME);
-    } catch (ReflectiveOperationException e) {
-      throw new IOException("cannot log the edit that confirms a response", e);
+      // Unlike setTimes, this needs no permission and works in safe mode.
+      HadoopInternals.LOG_TIMES.invokeMethod(
+          namesystem.getEditLog(), "/", UNCHANGED_TIME, UNCHANGED_TIME);
     } finally {
       namesystem.writeUnlock(RwLockMode.FS, "confirmResponse");
     }

@@ -1,6 +1,6 @@
 package io.froe.hdfs.namenode;
 
-import java.lang.reflect.Method;
+import io.froe.hdfs.extension.HadoopInternals;
 import org.apache.hadoop.hdfs.server.namenode.FSNamesystem;
 import org.apache.hadoop.hdfs.server.namenode.LeaseManager;
 
@@ -13,12 +13,7 @@ public final class LeaseExpiry {
 
   /** Hadoop has no property for the soft limit, and reads the hard one only from XML files. */
   public static void disableExpiry(FSNamesystem namesystem) {
-    try {
-      Method getter = FSNamesystem.class.getDeclaredMethod("getLeaseManager");
-      getter.setAccessible(true);
-      ((LeaseManager) getter.invoke(namesystem)).setLeasePeriod(Long.MAX_VALUE, Long.MAX_VALUE);
-    } catch (ReflectiveOperationException e) {
-      throw new IllegalStateException("this version of Hadoop is not supported", e);
-    }
+    LeaseManager leases = (LeaseManager) HadoopInternals.GET_LEASE_MANAGER.invokeMethod(namesystem);
+    leases.setLeasePeriod(Long.MAX_VALUE, Long.MAX_VALUE);
   }
 }

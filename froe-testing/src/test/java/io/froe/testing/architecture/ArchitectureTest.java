@@ -14,6 +14,7 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.froe.client.IdempotencyTokenInterceptor;
+import io.froe.hdfs.extension.HadoopInternals;
 import io.froe.runtime.filestore.FileStore;
 import java.time.Clock;
 import java.util.concurrent.CompletableFuture;
@@ -119,6 +120,20 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .belongToAnyOf(FileStore.class)
+        .check(CLASSES);
+  }
+
+  @Test
+  void onlyHadoopInternalsOpensPrivateMembersOfHadoop() {
+    noClasses()
+        .that()
+        .resideInAPackage("io.froe.hdfs..")
+        .and(not(belongToAnyOf(HadoopInternals.class)))
+        .should()
+        .callMethodWhere(target(name("setAccessible")))
+        .orShould()
+        .dependOnClassesThat()
+        .resideInAPackage("org.apache.commons.lang3.reflect")
         .check(CLASSES);
   }
 

@@ -6,6 +6,7 @@ import com.google.common.base.Stopwatch;
 import com.google.common.hash.Hashing;
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
+import io.froe.hdfs.extension.HadoopInternals;
 import io.froe.hdfs.journalnode.JournalNodeClient;
 import io.froe.runtime.process.DaemonThreads;
 import java.io.IOException;
@@ -13,7 +14,6 @@ import java.math.BigInteger;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
-import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.DFSConfigKeys;
 import org.apache.hadoop.hdfs.qjournal.protocol.QJournalProtocolProtos.NewEpochResponseProto;
@@ -53,25 +53,18 @@ public final class ReportingJournalManager extends QuorumJournalManager {
 
   @Override
   protected List<AsyncLogger> createLoggers(AsyncLogger.Factory factory) throws IOException {
-    Configuration configuration = (Configuration) readInheritedField("conf");
-    URI uri = (URI) readInheritedField("uri");
-    NamespaceInfo namespace = (NamespaceInfo) readInheritedField("nsInfo");
-    String nameService = (String) readInheritedField("nameServiceId");
+    // The superclass's constructor calls this, before this class can set a field.
+    Configuration configuration =
+        (Configuration) HadoopInternals.JOURNAL_CONFIGURATION.readValue(this);
+    URI uri = (URI) HadoopInternals.JOURNAL_URI.readValue(this);
+    NamespaceInfo namespace = (NamespaceInfo) HadoopInternals.JOURNAL_NAMESPACE.readValue(this);
+    String nameService = (String) HadoopInternals.JOURNAL_NAME_SERVICE.readValue(this);
     String journalId = parseJournalId(uri);
     return JournalAddresses.parseAddresses(uri, configuration).stream()
         .<AsyncLogger>map(
             address ->
                 new ReportingChannel(configuration, namespace, journalId, nameService, address))
         .toList();
-  }
-
-  /** The superclass's constructor calls {@link #createLoggers}, before this one can set a field. */
-  private Object readInheritedField(String name) {
-    try {
-      return FieldUtils.readField(this, name, true);
-    } catch (IllegalAccessException e) {
-      throw new IllegalStateException("this version of Hadoop is not supported", e);
-    }
   }
 
   private static final class ReportingChannel extends IPCLoggerChannel {
