@@ -15,6 +15,7 @@ final class ResponsiveHostProvider implements HostProvider {
   private static final Duration PROBE_TIMEOUT = Duration.ofMillis(100);
 
   private final HostProvider hosts;
+  private volatile boolean hasConnected;
 
   ResponsiveHostProvider(String connectString) {
     hosts = new StaticHostProvider(new ConnectStringParser(connectString).getServerAddresses());
@@ -22,11 +23,12 @@ final class ResponsiveHostProvider implements HostProvider {
 
   @Override
   public InetSocketAddress next(long spinDelayMillis) {
-    // The client itself sleeps for up to 1 s before each attempt.
-    InetSocketAddress address = hosts.next(0);
+    // After its first connection, the client itself sleeps for up to 1 s before each attempt.
+    long delayMillis = hasConnected ? 0 : spinDelayMillis;
+    InetSocketAddress address = hosts.next(delayMillis);
     // A quorum survives the loss of this many servers at most.
     for (int count = 0; count < size() / 2 && isSilent(address); count++) {
-      address = hosts.next(0);
+      address = hosts.next(delayMillis);
     }
     return address;
   }
@@ -38,6 +40,7 @@ final class ResponsiveHostProvider implements HostProvider {
 
   @Override
   public void onConnected() {
+    hasConnected = true;
     hosts.onConnected();
   }
 
