@@ -16,6 +16,7 @@ import io.froe.protocol.VerifyPartRequest;
 import io.froe.runtime.filestore.ReplicaLostException;
 import io.froe.runtime.filestore.ReplicaReport;
 import io.froe.runtime.filestore.VerificationAge;
+import io.froe.storage.filestore.DataNodeExtensionProtocol;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;

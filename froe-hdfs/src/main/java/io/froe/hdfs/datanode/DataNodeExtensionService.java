@@ -4,13 +4,13 @@ import static org.apache.hadoop.fs.CommonConfigurationKeys.SECURITY_CLIENT_DATAN
 
 import com.google.common.collect.ImmutableMap;
 import com.google.protobuf.BoolValue;
-import io.froe.hdfs.client.DataNodeExtensionProtocol;
 import io.froe.hdfs.extension.ExtensionService;
 import io.froe.protocol.DiskStatus;
 import io.froe.protocol.DiskStatusRequest;
 import io.froe.protocol.ReplicaId;
 import io.froe.protocol.ReplicaLengths;
 import io.froe.protocol.VerifyPartRequest;
+import io.froe.storage.filestore.DataNodeExtensionProtocol;
 import java.io.IOException;
 import java.util.Set;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;

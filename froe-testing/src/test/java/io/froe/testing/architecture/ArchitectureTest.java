@@ -27,6 +27,8 @@ class ArchitectureTest {
       new ClassFileImporter()
           .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
           .withImportOption(location -> !location.contains("io/froe/protocol/"))
+          // This package belongs to froe-hdfs-client.
+          .withImportOption(location -> !location.contains("io/froe/storage/filestore/"))
           .importPackages("io.froe");
   private static final String[] SIMULATED_PACKAGES = {
     "io.froe.log..",
@@ -55,7 +57,9 @@ class ArchitectureTest {
         .layer("sql")
         .definedBy("io.froe.sql..")
         .layer("storage")
-        .definedBy("io.froe.storage..")
+        .definedBy(
+            resideInAPackage("io.froe.storage..")
+                .and(not(resideInAPackage("io.froe.storage.filestore"))))
         .layer("coordinator")
         .definedBy("io.froe.coordinator..")
         .layer("server")

@@ -1,4 +1,4 @@
-package io.froe.hdfs.client;
+package io.froe.storage.filestore;
 
 import java.io.IOException;
 import org.apache.hadoop.hdfs.client.HdfsClientConfigKeys;
@@ -12,11 +12,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The Hadoop RPC protocol that Froe's DataNodes serve besides the stock ones. Hadoop uses a
  * relocated copy of Protocol Buffers, so the messages of {@code datanode.proto} travel as bytes.
- * Hadoop wraps its failures in a ServiceException; {@link ProbingCallHandler} throws IOException.
+ * Hadoop wraps its failures in a ServiceException; {@code ProbingCallHandler} throws IOException.
  */
 @KerberosInfo(serverPrincipal = HdfsClientConfigKeys.DFS_DATANODE_KERBEROS_PRINCIPAL_KEY)
 @ProtocolInfo(
-    // The name on the wire, which must not change with the package.
     protocolName = "io.froe.storage.filestore.DataNodeExtensionProtocol",
     protocolVersion = 1)
 public interface DataNodeExtensionProtocol {
@@ -32,7 +31,7 @@ public interface DataNodeExtensionProtocol {
   BytesValue verifyPart(@Nullable RpcController controller, BytesValue request)
       throws ServiceException, IOException;
 
-  /** Returns the {@code DiskStatus}. The request is empty. */
+  /** Returns the {@code DiskStatus} for a {@code DiskStatusRequest}. */
   BytesValue getDiskStatus(@Nullable RpcController controller, BytesValue request)
       throws ServiceException, IOException;
 }
