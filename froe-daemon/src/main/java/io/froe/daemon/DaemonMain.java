@@ -96,7 +96,11 @@ public final class DaemonMain {
         .setLevel(Level.toLevel(settings.get(DaemonSettings.LOGGING_LEVEL).name()));
     String file = settings.get(DaemonSettings.LOGGING_FILE);
     Appender console = root.getAppender("console");
-    if (!file.isEmpty() && console != null) {
+    if (console == null) {
+      return;
+    }
+    console.addFilter(new FenceErrorFilter());
+    if (!file.isEmpty()) {
       RollingFileAppender appender = new RollingFileAppender(console.getLayout(), file);
       appender.setMaximumFileSize(settings.get(DaemonSettings.LOGGING_FILE_SIZE));
       appender.setMaxBackupIndex(OLD_LOG_FILE_COUNT);

@@ -42,7 +42,7 @@ final class SyncGate {
 
   private void checkAcceptsSyncs() throws IOException {
     if (rejectsSyncs) {
-      throw new IOException("the replica of block=" + blockId + " is fenced");
+      throw new FencedReplicaException(blockId);
     }
   }
 }

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
 
 import io.froe.cli.cluster.Node;
 import io.froe.daemon.config.Role;
@@ -288,6 +289,18 @@ class ReplicaFenceIT {
 
     assertThat(hdfs.countReplicas("/corrupt-open")).containsEntry(path, 2);
     file.abort();
+  }
+
+  @Test
+  void logsARefusedSyncWithoutAStackTrace() throws IOException {
+    WritableFile file = writeLogFile("/refused");
+    fenceReplica("/refused", 0);
+
+    assertThatThrownBy(file::close).isInstanceOf(IOException.class);
+
+    Path log = getDataNodes().get(0).dataDirectory().resolve("../../logs/datanode-0.log");
+    await().atMost(TIMEOUT).untilAsserted(() -> assertThat(log).content().contains("is fenced"));
+    assertThat(log).content().doesNotContain("SyncGate.");
   }
 
   @Test
