@@ -17,6 +17,8 @@ import org.apache.hadoop.hdfs.server.namenode.FSEditLog;
 import org.apache.hadoop.hdfs.server.namenode.FSNamesystem;
 import org.apache.hadoop.hdfs.server.namenode.JournalSet;
 import org.apache.hadoop.hdfs.server.namenode.TransferFsImage;
+import org.apache.hadoop.util.VersionInfo;
+import org.jspecify.annotations.Nullable;
 
 /** Every non-public member of Hadoop that Froe reaches by reflection. Thread-safe. */
 public final class HadoopInternals {
@@ -61,9 +63,13 @@ public final class HadoopInternals {
   public static final InternalMethod INVALIDATE_REPLICA =
       findMethod(BlockManager.class, "addToInvalidates", Block.class, DatanodeInfo.class);
 
+  public static final InternalField COMMON_VERSION_INFO =
+      findField(VersionInfo.class, "COMMON_VERSION_INFO");
+  public static final InternalField VERSION_PROPERTIES = findField(VersionInfo.class, "info");
+
   /** An accessible field. */
   public record InternalField(Field field) {
-    public Object readValue(Object target) {
+    public Object readValue(@Nullable Object target) {
       try {
         return field.get(target);
       } catch (IllegalAccessException e) {

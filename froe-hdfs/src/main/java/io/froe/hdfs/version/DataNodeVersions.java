@@ -1,12 +1,12 @@
 package io.froe.hdfs.version;
 
 import com.google.common.base.Strings;
+import io.froe.hdfs.extension.HadoopInternals;
 import io.froe.protocol.VersionInterval;
 import io.froe.protocol.version.ProtocolVersion;
 import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.hadoop.util.VersionInfo;
 import org.jspecify.annotations.Nullable;
 
@@ -21,20 +21,16 @@ public final class DataNodeVersions {
 
   /** Adds the suffix in this process, before its DataNode starts. */
   public static void stateVersions() {
-    try {
-      Object versionInfo =
-          FieldUtils.readStaticField(VersionInfo.class, "COMMON_VERSION_INFO", true);
-      ((Properties) FieldUtils.readField(versionInfo, "info", true))
-          .setProperty(
-              "version",
-              "%s-froe-%d-%d"
-                  .formatted(
-                      VersionInfo.getVersion(),
-                      ProtocolVersion.SUPPORTED.getMin(),
-                      ProtocolVersion.SUPPORTED.getMax()));
-    } catch (IllegalAccessException e) {
-      throw new IllegalStateException("this version of Hadoop is not supported", e);
-    }
+
+    Object versionInfo = HadoopInternals.COMMON_VERSION_INFO.readValue(null);
+    ((Properties) HadoopInternals.VERSION_PROPERTIES.readValue(versionInfo))
+        .setProperty(
+            "version",
+            "%s-froe-%d-%d"
+                .formatted(
+                    VersionInfo.getVersion(),
+                    ProtocolVersion.SUPPORTED.getMin(),
+                    ProtocolVersion.SUPPORTED.getMax()));
   }
 
   public static VersionInterval parseVersions(@Nullable String softwareVersion) {
