@@ -23,3 +23,18 @@ The numbers are a sorted array of (word index, 64-bit mask). A plain sorted arra
 - **API tokens have their own table.** At first each was a client with one request: about 200 bytes of objects, so that the default budget lasted for about 4,500 such writes per second and server, and then refused Froe's own clients too. A table of primitives takes 27 to 54 bytes, and may use only three quarters of the budget. (These figures are computed from the layouts.)
 - **Full memory must not last for the window.** With a budget of 26 KB, one simulation seed in 12,600 refused a new range's writes for 80 s: splits had copied the histories of many dead forwarders. Our first guess, copied API tokens, was a real gap (they could take the reserved quarter) but not this one. A server without room now forgets idle clients early, which is safe because forgetting raises the horizon.
 - **Errors and unmatched predicates are results.** A failed increment first recorded nothing. Then a delayed copy of the request could succeed after the client had been told that it failed. It now logs an edit without mutations.
+
+## API tokens above their memory
+
+With 60,000 writes a second through `IdempotencyTokenInterceptor`, two servers of 2 GB filled their token memory in 65 s. They then accepted none of those writes, by the code until the tokens were 15 minutes old.
+
+| option | why not, or why |
+|---|---|
+| A watermark from the interceptor | An interceptor does not learn when the library gives up an operation. Three client packages would need it, and an owner of 6d95c1a5 would read the same token differently. Rejected by reasoning |
+| Slow down to the memory divided by the window | 4,000 writes a second in that set-up |
+| **Evict the oldest tokens, and raise their horizon** | No client changes. A retry after the shorter retention is refused, and never applied twice. Chosen |
+
+- A token without a start time gets a new creation time in each attempt, so no horizon can refuse it. Only tokens with a start time are evictable, which a prefix of their stored client id shows. 95 bits of the hash remain.
+- The first plan forgot that full memory had also bounded the tokens in a log and in data files. Replays, loads and compactions now evict too, but keep the last 10 s of the previous owner.
+- The same load then ran for 150 s at its full rate once the JIT compiler had finished, with 53 to 83 MB of tokens, and all writes were read back. That is one run on four cores.
+- The cost: under eviction, a client whose clock is behind by more than the retention gets `FAILED_PRECONDITION`.

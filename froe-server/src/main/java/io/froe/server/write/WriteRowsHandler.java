@@ -197,7 +197,11 @@ public final class WriteRowsHandler {
       WriteToken token =
           entry.getIdempotency().getToken().isEmpty()
               ? clientToken
-              : WriteTokens.convertExternalToken(entry, nowMicros, table.getVersion());
+              : WriteTokens.convertExternalToken(
+                  entry,
+                  nowMicros,
+                  table.getVersion(),
+                  host.getRangeContext().getEnvironment().getClusterVersion().isFinalized());
       if (token != null
           && token.isRetryMark()
           && !RetriedWrite.isRepeatable(entry.getMutationsList())) {

@@ -51,9 +51,13 @@ public final class WriteTokens {
             run.getEpochs(index));
   }
 
-  /** Converts the {@code idempotency} field. A token without a start time counts as new. */
+  /**
+   * Converts the {@code idempotency} field. A token without a start time counts as new.
+   *
+   * @param allowsEviction whether every server recognizes an evictable token
+   */
   static WriteToken convertExternalToken(
-      MutateRowsRequest.Entry entry, long nowMicros, long schemaVersion)
+      MutateRowsRequest.Entry entry, long nowMicros, long schemaVersion, boolean allowsEviction)
       throws InvalidRequestException {
     ByteString bytes = entry.getIdempotency().getToken();
     int size = bytes.size();
@@ -71,8 +75,9 @@ public final class WriteTokens {
     WriteToken token =
         WriteToken.fromExternal(
             bytes, entry.getRowKey(), startMicros == 0 ? nowMicros : startMicros);
-    return WriteDigests.hasRetryMark(entry)
-        ? token.markAsRetry(bytes.startsWith(NEW_TIMESTAMP_RETRY))
-        : token;
+    if (WriteDigests.hasRetryMark(entry)) {
+      return token.markAsRetry(bytes.startsWith(NEW_TIMESTAMP_RETRY));
+    }
+    return allowsEviction && startMicros != 0 ? token.markAsEvictable() : token;
   }
 }

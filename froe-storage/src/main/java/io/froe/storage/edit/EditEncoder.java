@@ -68,7 +68,7 @@ public final class EditEncoder {
     reserve(MAX_PREFIX_OVERHEAD + result.size() + rowKeyLength);
     if (token != null) {
       flags |= EditFormat.HAS_TOKEN;
-      Bytes.putLong(buffer, end, token.clientId());
+      Bytes.putLong(buffer, end, token.getStoredClientId());
       Bytes.putInt(buffer, end + Long.BYTES, (int) token.getCreatedSeconds());
       end = Bytes.putVarint(buffer, end + Long.BYTES + Integer.BYTES, token.watermark());
       end = Bytes.putVarint(buffer, end, token.requestNumber() - token.watermark());

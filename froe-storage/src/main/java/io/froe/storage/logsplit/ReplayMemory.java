@@ -7,15 +7,16 @@ import io.froe.runtime.memory.MemoryBudget;
 import io.froe.runtime.memory.MemoryPool;
 import io.froe.runtime.memory.MemoryUse;
 import io.froe.storage.range.context.RangeSettings;
-import io.froe.storage.token.RecentWrites;
+import io.froe.storage.range.context.TokenMemory;
+import io.froe.storage.token.TokenTable;
 import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 
@@ -134,18 +135,19 @@ public final class ReplayMemory {
     tokenBudget.addUsedBytes(byteCount);
   }
 
-  /** Frees the digests of a replay while half of the memory for tokens is used. */
-  void limitDigests(RecentWrites writes) {
-    if (tokenBudget.getUsedBytes() > tokenBudget.getMaxBytes() / 2) {
-      writes.limitMemory(MAX_UNLIMITED_DIGEST_BYTES);
+  /** Adds the unexpired part of {@code source} to the tokens of a replay, within their budget. */
+  void mergeTokens(TokenTable source, TokenTable target) {
+    long nowSeconds =
+        TimeUnit.MICROSECONDS.toSeconds(
+            Math.min(tokenClock.followTime(environment.getWallMicros()), clockMicros.getAsLong()));
+    source.expireTokens(nowSeconds - tokenWindow.toSeconds());
+    long previousBytes = target.getMemoryBytes();
+    long headroomBytes = TokenMemory.computeHeadroomBytes(tokenBudget);
+    target.mergeSaved(source, previousBytes + headroomBytes, nowSeconds);
+    if (headroomBytes < 0) {
+      target.getRecentWrites().limitMemory(MAX_UNLIMITED_DIGEST_BYTES);
     }
-  }
-
-  /** Returns the creation time before which tokens have left the window. */
-  long getTokenCutoffSeconds() {
-    long nowMicros =
-        Math.min(tokenClock.followTime(environment.getWallMicros()), clockMicros.getAsLong());
-    return Duration.of(nowMicros, ChronoUnit.MICROS).minus(tokenWindow).toSeconds();
+    addTokenBytes(target.getMemoryBytes() - previousBytes);
   }
 
   synchronized void addAssembler(RunAssembler assembler) {

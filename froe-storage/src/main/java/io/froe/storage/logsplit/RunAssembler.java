@@ -190,11 +190,7 @@ public final class RunAssembler {
     if (isDiscarded) {
       return;
     }
-    sourceTokens.expireTokens(memory.getTokenCutoffSeconds());
-    long previousBytes = tokens.getMemoryBytes();
-    tokens.mergeFrom(sourceTokens);
-    memory.limitDigests(tokens.getRecentWrites());
-    memory.addTokenBytes(tokens.getMemoryBytes() - previousBytes);
+    memory.mergeTokens(sourceTokens, tokens);
     maxServerTimestamp = Math.max(maxServerTimestamp, sourceServerTimestamp);
   }
 

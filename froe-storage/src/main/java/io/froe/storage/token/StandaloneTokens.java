@@ -4,6 +4,8 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 
 /**
  * A set of tokens that no watermark will settle, each with its creation time.
@@ -15,6 +17,7 @@ final class StandaloneTokens {
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
   private static final int SLOT_BYTES = 2 * Long.BYTES + Integer.BYTES;
   private static final int MIN_CAPACITY = 4;
+  private static final int MEDIAN_SAMPLE_SIZE = 1024;
 
   /** The client id and the request number of each slot. */
   private long[] keys = {};
@@ -97,9 +100,16 @@ final class StandaloneTokens {
    * @return the time after the latest removed token, or 0 if there was none
    */
   long removeOlderTokens(long cutoffSeconds) {
+    return removeOlderTokens(cutoffSeconds, clientId -> true);
+  }
+
+  /** Removes only the older tokens whose client id {@code selector} accepts. */
+  long removeOlderTokens(long cutoffSeconds, LongPredicate selector) {
     long horizonSeconds = 0;
     for (int slot = 0; slot < times.length; slot++) {
-      if (times[slot] != 0 && getCreatedSeconds(slot) < cutoffSeconds) {
+      if (times[slot] != 0
+          && getCreatedSeconds(slot) < cutoffSeconds
+          && selector.test(keys[2 * slot])) {
         horizonSeconds = Math.max(horizonSeconds, getCreatedSeconds(slot) + 1);
         times[slot] = 0;
         tokenCount--;
@@ -109,6 +119,19 @@ final class StandaloneTokens {
       rebuildTable(tokenCount);
     }
     return horizonSeconds;
+  }
+
+  /** Estimates the median creation time of the selected tokens; returns 0 if there is none. */
+  long estimateMedianSeconds(LongPredicate selector) {
+    // Slots are in hash order, so the first ones are a random sample.
+    long[] sample =
+        IntStream.range(0, times.length)
+            .filter(slot -> times[slot] != 0 && selector.test(keys[2 * slot]))
+            .limit(MEDIAN_SAMPLE_SIZE)
+            .mapToLong(this::getCreatedSeconds)
+            .sorted()
+            .toArray();
+    return sample.length == 0 ? 0 : sample[sample.length / 2];
   }
 
   void writeTo(CodedOutputStream output) throws IOException {

@@ -36,13 +36,16 @@ public final class TokenTable {
 
   private static final int FORMAT_VERSION = 3;
 
+  /** An evictable token is kept for at least this long. */
+  private static final long MIN_RETENTION_SECONDS = 10;
+
   private final Map<Long, ClientHistory> historiesByClient = new HashMap<>();
   private final StandaloneTokens standaloneTokens = new StandaloneTokens();
   private final RecentDeletes recentDeletes = new RecentDeletes();
   private final RecentWrites recentWrites = new RecentWrites();
   private long horizonSeconds;
 
-  /** The horizon of external tokens, which idle clients do not raise. At most the other one. */
+  /** The horizon of external tokens, which idle clients do not raise. */
   private long externalHorizonSeconds;
 
   private boolean isHorizonDirty;
@@ -61,7 +64,7 @@ public final class TokenTable {
         return Status.APPLIED;
       }
     }
-    if (standaloneTokens.containsToken(token.clientId(), token.requestNumber())) {
+    if (findStandaloneSeconds(token) >= 0) {
       return Status.APPLIED;
     }
     return token.getCreatedSeconds()
@@ -72,8 +75,20 @@ public final class TokenTable {
 
   /** Returns whether the table has {@code token} with an earlier creation time. */
   public boolean isRenewedBy(WriteToken token) {
-    long seconds = standaloneTokens.findCreatedSeconds(token.clientId(), token.requestNumber());
+    long seconds = findStandaloneSeconds(token);
     return seconds >= 0 && seconds < token.getCreatedSeconds();
+  }
+
+  /**
+   * An earlier attempt may have been stored in either form, as around the version's finalization.
+   */
+  private long findStandaloneSeconds(WriteToken token) {
+    return Math.max(
+        standaloneTokens.findCreatedSeconds(token.clientId(), token.requestNumber()),
+        token.isExternal()
+            ? standaloneTokens.findCreatedSeconds(
+                token.getEvictableClientId(), token.requestNumber())
+            : -1);
   }
 
   public RecentDeletes getRecentDeletes() {
@@ -148,6 +163,31 @@ public final class TokenTable {
         /* isWindowEnd= */ false);
   }
 
+  /** Forgets about the older half of the evictable tokens, except those of the last seconds. */
+  public void evictOlderHalf(long nowSeconds) {
+    long cutoffSeconds =
+        Math.min(
+            standaloneTokens.estimateMedianSeconds(WriteToken::isEvictableClientId) + 1,
+            nowSeconds - MIN_RETENTION_SECONDS);
+    long evictedHorizon =
+        standaloneTokens.removeOlderTokens(cutoffSeconds, WriteToken::isEvictableClientId);
+    externalHorizonSeconds = Math.max(externalHorizonSeconds, evictedHorizon);
+    isHorizonDirty |= evictedHorizon > 0;
+  }
+
+  /**
+   * Adds tokens that were saved in a log or a file, which can hold more than their owner kept at
+   * once. If the table grows beyond {@code maxBytes}, it evicts some, but not those of the owner's
+   * last seconds, whose writes may be about to be retried.
+   */
+  public void mergeSaved(TokenTable savedTokens, long maxBytes, long nowSeconds) {
+    long previousBytes = standaloneTokens.getMemoryBytes();
+    mergeFrom(savedTokens);
+    if (standaloneTokens.getMemoryBytes() > Math.max(previousBytes, maxBytes)) {
+      evictOlderHalf(Math.min(nowSeconds, standaloneTokens.getLastCreatedSeconds()));
+    }
+  }
+
   /**
    * Moves the horizon of external tokens to the start of the window, if it is in the future. It
    * would reject every new token, and each one that it covers was kept until its window ended.
@@ -181,6 +221,7 @@ public final class TokenTable {
     long lastSeconds =
         Longs.max(
             horizonSeconds,
+            externalHorizonSeconds,
             standaloneTokens.getLastCreatedSeconds(),
             recentWrites.getLastSeconds(),
             recentDeletes.getBuckets().getLastCreatedSeconds());
@@ -228,7 +269,8 @@ public final class TokenTable {
         && standaloneTokens.isEmpty()
         && recentDeletes.getBuckets().isEmpty()
         && recentWrites.getLastSeconds() == 0
-        && horizonSeconds == 0) {
+        && horizonSeconds == 0
+        && externalHorizonSeconds == 0) {
       return ByteString.EMPTY;
     }
     ByteString.Output bytes = ByteString.newOutput();

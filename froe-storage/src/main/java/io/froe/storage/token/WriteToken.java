@@ -15,10 +15,25 @@ import java.nio.ByteBuffer;
  * @param epochStamp the highest epoch in the creator's routing table before the first attempt, or 0
  *     if unknown. No owner with a lower epoch can have applied the write to a range whose epoch is
  *     at most this value.
+ * @param isEvictable whether a range may forget the token before its window ends. That needs the
+ *     same {@code createdMicros} in all attempts.
  */
 public record WriteToken(
-    long clientId, long requestNumber, long watermark, long createdMicros, long epochStamp) {
+    long clientId,
+    long requestNumber,
+    long watermark,
+    long createdMicros,
+    long epochStamp,
+    boolean isEvictable) {
   private static final long RETRY_CLIENT_ID = 0x5245_5452_5900_0000L;
+
+  /** The high half of the stored client id of an evictable token. */
+  private static final long EVICTABLE_PREFIX = 0x4556_4943;
+
+  public WriteToken(
+      long clientId, long requestNumber, long watermark, long createdMicros, long epochStamp) {
+    this(clientId, requestNumber, watermark, createdMicros, epochStamp, /* isEvictable= */ false);
+  }
 
   /** Converts the opaque token of the Bigtable API, whose scope is one row. */
   public static WriteToken fromExternal(ByteString token, ByteString rowKey, long createdMicros) {
@@ -43,6 +58,24 @@ public record WriteToken(
   public WriteToken markAsRetry(boolean hasNewTimestamps) {
     return new WriteToken(
         RETRY_CLIENT_ID + (hasNewTimestamps ? 1 : 0), requestNumber, 0, createdMicros, 0);
+  }
+
+  public WriteToken markAsEvictable() {
+    return new WriteToken(
+        clientId, requestNumber, watermark, createdMicros, epochStamp, /* isEvictable= */ true);
+  }
+
+  /** Returns the client id under which logs and tables store the token. */
+  public long getStoredClientId() {
+    return isEvictable ? getEvictableClientId() : clientId;
+  }
+
+  long getEvictableClientId() {
+    return (EVICTABLE_PREFIX << Integer.SIZE) | Integer.toUnsignedLong((int) clientId);
+  }
+
+  static boolean isEvictableClientId(long storedClientId) {
+    return storedClientId >>> Integer.SIZE == EVICTABLE_PREFIX;
   }
 
   public boolean isRetryMark() {

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.bigtable.v2.Mutation;
 import com.google.common.base.Throwables;
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import com.google.rpc.Code;
 import io.froe.runtime.RuntimeSettings;
@@ -24,6 +25,7 @@ import io.froe.storage.range.admission.WriteAttempt;
 import io.froe.storage.range.admission.WriteOutcome;
 import io.froe.storage.range.context.RangeContext;
 import io.froe.storage.range.context.RangeSettings;
+import io.froe.storage.range.context.TokenMemory;
 import io.froe.storage.row.ReadBudget;
 import io.froe.storage.row.ReadHints;
 import io.froe.storage.row.TableSchema;
@@ -39,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RangeTokenTest extends RangeTestBase {
   /** What happens to a range between a write and its retry. */
@@ -231,6 +234,50 @@ class RangeTokenTest extends RangeTestBase {
     assertThatThrownBy(() -> fixture.incrementRow(range, "a", token))
         .hasMessageContaining("size=4");
     assertThat(scanValues(range)).isEmpty();
+  }
+
+  /** 6,000 tokens exceed the budget. StandbyStoreTest covers a replay. */
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "FLUSH_AND_CRASH", "COMPACTION_AND_MOVE", "SPLIT_AND_MERGE"})
+  void evictsOldApiTokensInsteadOfRefusingWrites(Transition transition) throws Exception {
+    fixture.setSetting(MemorySettings.TOKEN_FRACTION, "0.002");
+    Range range = fixture.createRange();
+    WriteToken undatedToken = createExternalToken("a");
+    fixture.writeRow(range, "a", undatedToken, addToSum(1));
+    List<WriteToken> tokens = new ArrayList<>();
+    while (tokens.size() < 6000) {
+      MultiRangeWriter batch = new MultiRangeWriter(fixture.getOwner(range).context);
+      for (int index = 0; index < 20; index++) {
+        tokens.add(createExternalToken("a" + tokens.size()).markAsEvictable());
+        assertThat(batch.add(range, toBytes("a"), List.of(addToSum(1)), Iterables.getLast(tokens)))
+            .isEqualTo(WriteOutcome.ACCEPTED);
+      }
+      simulation.await(batch.commit());
+      simulation.runFor(Duration.ofSeconds(1));
+    }
+
+    range = applyTransition(range, transition);
+
+    retryWrite(range, "a", tokens.get(tokens.size() - 100), addToSum(1));
+    retryWrite(range, "a", createExternalToken("a"), addToSum(1));
+    assertRefusal(range, tokens.get(0), Code.FAILED_PRECONDITION);
+    assertThat(readCells(range, "a"))
+        .extracting(cell -> Longs.fromByteArray(cell.value().toByteArray()))
+        .containsExactly(6001L);
+    TokenMemory memory = fixture.getOwner(range).context.getTokenMemory();
+    assertThat(memory.getUsedBytes()).isLessThan(memory.getMaxBytes());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recognizesApiTokenThatWasStoredInItsOtherForm(boolean isFirstEvictable) throws Exception {
+    Range range = fixture.createRange();
+    WriteToken token = createExternalToken("a");
+
+    retryWrite(range, "a", isFirstEvictable ? token.markAsEvictable() : token, setCell(1000, "1"));
+    retryWrite(range, "a", isFirstEvictable ? token : token.markAsEvictable(), setCell(1000, "2"));
+
+    assertThat(scanValues(range)).containsExactly("a=1");
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.froe.protocol.LogPosition;
 import io.froe.protocol.RangeDescriptor;
 import io.froe.protocol.StandbyUpdate;
 import io.froe.runtime.Settings;
+import io.froe.runtime.memory.MemoryBudget;
 import io.froe.runtime.memory.MemoryPlan;
 import io.froe.runtime.memory.MemoryPool;
 import io.froe.runtime.memory.MemoryUse;
@@ -111,24 +112,49 @@ class StandbyStoreTest {
   @Test
   void replacesExpiredTokensByAHorizon() throws Exception {
     List<WriteToken> tokens = new ArrayList<>();
-    List<byte[]> records = new ArrayList<>();
     for (int counter = 1; counter <= EDIT_COUNT; counter++) {
       long ageMicros = counter < EDIT_COUNT ? TimeUnit.HOURS.toMicros(1) : 0;
-      WriteToken token = new WriteToken(counter, 1, 0, process.getWallMicros() - ageMicros, 0);
-      tokens.add(token);
-      records.add(
-          TestEdits.createEdit(
-              EPOCH, counter, ByteString.copyFromUtf8("row"), EntryType.PUT, 0, token));
+      tokens.add(new WriteToken(counter, 1, 0, process.getWallMicros() - ageMicros, 0));
     }
-    sendAndSortBlock(TestEdits.createBlock(records), /* flushedCounter= */ 0);
 
-    TokenTable flushedTokens = recoverSortedRun(0).tokens().takeChanges();
+    TokenTable flushedTokens = replayTokens(tokens);
 
     assertThat(flushedTokens.getMemoryBytes()).isLessThan(200);
     assertThat(flushedTokens.getStatus(tokens.get(0))).isEqualTo(TokenTable.Status.EXPIRED);
     assertThat(flushedTokens.getStatus(tokens.get(EDIT_COUNT - 1)))
         .isEqualTo(TokenTable.Status.APPLIED);
     assertThat(memoryPool.getBudget(MemoryUse.TOKENS).getUsedBytes()).isZero();
+  }
+
+  @Test
+  void evictsTheOlderTokensOfAReplayWhileTheirBudgetIsFull() throws Exception {
+    MemoryBudget budget = memoryPool.getBudget(MemoryUse.TOKENS);
+    budget.addUsedBytes(budget.getMaxBytes());
+    List<WriteToken> tokens = new ArrayList<>();
+    for (int counter = 1; counter <= EDIT_COUNT; counter++) {
+      long ageMicros = TimeUnit.MINUTES.toMicros(10) * (EDIT_COUNT - counter) / EDIT_COUNT;
+      tokens.add(
+          new WriteToken(counter, 1, 0, process.getWallMicros() - ageMicros, 0).markAsEvictable());
+    }
+
+    TokenTable flushedTokens = replayTokens(tokens);
+
+    assertThat(flushedTokens.getStatus(tokens.get(0))).isEqualTo(TokenTable.Status.EXPIRED);
+    assertThat(flushedTokens.getStatus(tokens.get(EDIT_COUNT - 1)))
+        .isEqualTo(TokenTable.Status.APPLIED);
+    assertThat(tokens).map(flushedTokens::getStatus).doesNotContain(TokenTable.Status.NEW);
+  }
+
+  /** Returns what the first flush saves after the replay of one edit for each token. */
+  private TokenTable replayTokens(List<WriteToken> tokens) throws Exception {
+    List<byte[]> records = new ArrayList<>();
+    for (WriteToken token : tokens) {
+      records.add(
+          TestEdits.createEdit(
+              EPOCH, records.size() + 1, ByteString.copyFromUtf8("row"), EntryType.PUT, 0, token));
+    }
+    sendAndSortBlock(TestEdits.createBlock(records), /* flushedCounter= */ 0);
+    return recoverSortedRun(0).tokens().takeChanges();
   }
 
   @Test

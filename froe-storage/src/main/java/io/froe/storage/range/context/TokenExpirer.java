@@ -32,6 +32,9 @@ public final class TokenExpirer {
     void expireTokens();
 
     void expireIdleClients(long idleSeconds);
+
+    /** Forgets the older evictable tokens, if the table exceeds {@code minBytes}. */
+    void evictTokens(long minBytes);
   }
 
   private final Environment environment;
@@ -85,6 +88,10 @@ public final class TokenExpirer {
     if (nowNanos - lastExpiryNanos >= expiryIntervalNanos) {
       lastExpiryNanos = nowNanos;
       getRanges().forEach(TokenHolder::expireTokens);
+    }
+    if (memory.getHeadroomBytes() < 0) {
+      environment.reachProbe("token.evict");
+      getRanges().forEach(range -> range.evictTokens(memory.getReservedBytesPerRange()));
     }
     double maxUsage = HIGH_USAGE;
     for (long idleSeconds = IDLE_CLIENT_SECONDS;

@@ -50,6 +50,19 @@ public final class TokenMemory {
         : getClientUsage() <= 1;
   }
 
+  /** Returns how much API tokens may grow before older ones are evicted; it can be negative. */
+  public static long computeHeadroomBytes(MemoryBudget budget) {
+    return budget.getMaxBytes() / 2 - budget.getUsedBytes();
+  }
+
+  public long getHeadroomBytes() {
+    return computeHeadroomBytes(budget);
+  }
+
+  long getReservedBytesPerRange() {
+    return reservedBytesPerRange;
+  }
+
   /** Frees a range's growing digests while a quarter of the memory is used. */
   public void limitNewDigests(RecentWrites writes) {
     limitDigests(writes, maxBytes / 4);

@@ -367,6 +367,13 @@ public final class RangeStateMachine implements TokenExpirer.TokenHolder {
     }
   }
 
+  @Override
+  public void evictTokens(long minBytes) {
+    synchronized (lock) {
+      tokens.evictTokens(minBytes);
+    }
+  }
+
   /** Stops a recovering range that has accepted no write, and so needs no replay to close. */
   public void stopUnwrittenRecovery() {
     synchronized (lock) {

@@ -207,6 +207,13 @@ public final class RangeTokens {
     updateAccounting();
   }
 
+  void evictTokens(long minBytes) {
+    if (accountedBytes > minBytes) {
+      table.evictOlderHalf(core.getTokenMicros() / MICROS_PER_SECOND);
+      updateAccounting();
+    }
+  }
+
   /** Returns the creation time before which tokens have left the window. */
   static long getCutoffSeconds(RangeCore core) {
     return (core.getTokenMicros() - core.getContext().getTokenWindowMicros()) / MICROS_PER_SECOND;

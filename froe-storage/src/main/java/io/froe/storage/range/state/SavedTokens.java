@@ -9,6 +9,7 @@ import io.froe.storage.token.TokenTable;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,7 +30,10 @@ public final class SavedTokens {
             TokenTable.parseFrom(UnsafeByteOperations.unsafeWrap(file.readMetadata()));
         // Each file can hold the tokens of a whole window.
         fileTokens.expireTokens(RangeTokens.getCutoffSeconds(core));
-        tokens.mergeFrom(fileTokens);
+        tokens.mergeSaved(
+            fileTokens,
+            core.getContext().getTokenMemory().getHeadroomBytes(),
+            TimeUnit.MICROSECONDS.toSeconds(core.getTokenMicros()));
         core.getContext().getTokenMemory().limitInheritedDigests(tokens.getRecentWrites());
       }
     }
