@@ -14,4 +14,4 @@
 
 **Second fix.** Round trips from 0.8 s still failed on a busy row: a hold ended after 3 s, and then awaited another confirmation. Now a deferred write keeps its confirmation across holds, confirmations overlap, and each attempt states how long its caller's take, which its reservation covers from the first deferral on. A distant connection stays confirmed for 5 minutes, so only its first write needs three round trips. `BusyRowTest.completesDistantDeleteBesideCommutingWrites` passes with a round trip of 5 s. The simulation now sends both pings, and `CallerLeaseTest` replaces `Http2PingerTest`. An abandoned conflicting write holds its row for six round trips and 100 ms.
 
-**The same kind.** On saturated cores, writes with timeouts of 3 to 5 s ended with `UNKNOWN` before half of that time. A ping that stalls is subtracted from the timeout twice: as the wait, and as time in transit. The second part is now at most one round trip and a quarter of the timeout, up to 375 ms. `BusyRowTest.completesWriteWhosePingStalledForOverHalfOfItsTimeout` shows that cause in the simulation. Administrative changes keep the whole age, because nothing else orders them against later writes.
+**The same kind.** On saturated cores, writes with timeouts of 3 to 5 s ended with `UNKNOWN` before half of that time. A slow connection has a long lease, so the age of its last ping could exceed half of the timeout, and all of it counted as time in transit. Now at most one round trip and a quarter of the timeout do, up to 375 ms. Our first guess, one stalled ping, was wrong: its test passed without the fix, because that lease expires and is renewed first. `BusyRowTest.completesWriteWhosePingStalledOnASlowConnection` shows the cause in the simulation; the run on saturated cores was not repeated. Administrative changes keep the whole age, because nothing else orders them against later writes.

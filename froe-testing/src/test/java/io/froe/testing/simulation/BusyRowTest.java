@@ -203,11 +203,14 @@ final class BusyRowTest {
   }
 
   @Test
-  void completesWriteWhosePingStalledForOverHalfOfItsTimeout() throws IOException {
-    network.blockLink("server-1", CLIENT_HOST);
+  void completesWriteWhosePingStalledOnASlowConnection() throws IOException {
+    Duration roundTrip = TIMEOUT.dividedBy(5);
+    network.setLinkQuality(CLIENT_HOST, LinkQuality.createDelayed(roundTrip));
     CompletableFuture<?> write = startWrite("server-1", ROW, WriteKind.PUT, "v");
-    simulation.runFor(TIMEOUT.multipliedBy(6).dividedBy(10));
-    network.healAllLinks();
+    simulation.runFor(SHORT_DELAY);
+    network.setLinkQuality(CLIENT_HOST, LinkQuality.createDelayed(roundTrip.multipliedBy(2)));
+    simulation.runFor(roundTrip);
+    network.setLinkQuality(CLIENT_HOST, LinkQuality.createDelayed(roundTrip));
 
     assertThat(table.awaitCode(write)).isEqualTo(Code.OK);
   }
