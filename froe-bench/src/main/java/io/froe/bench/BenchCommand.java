@@ -11,6 +11,7 @@ import io.froe.bench.read.ScanCommand;
 import io.froe.bench.recovery.ChartCommand;
 import io.froe.bench.recovery.RackCommand;
 import io.froe.bench.recovery.RecoveryCommand;
+import io.froe.bench.telemetry.SqlCommand;
 import io.froe.bench.telemetry.TelemetryCommand;
 import io.froe.bench.write.ProductionCommand;
 import io.froe.bench.write.WriteCommand;
@@ -40,6 +41,7 @@ import picocli.CommandLine.Spec;
       ScanCommand.class,
       LatencyCommand.class,
       TelemetryCommand.class,
+      SqlCommand.class,
       YcsbCommand.class
     })
 public final class BenchCommand implements Subcommand {

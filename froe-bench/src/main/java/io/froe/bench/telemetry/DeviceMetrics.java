@@ -96,6 +96,19 @@ record DeviceMetrics(long seed) {
         && Longs.fromByteArray(value) == computeValue(device, sampleIndex, metricIndex);
   }
 
+  static boolean isFloat(String metric) {
+    return List.of("current", "humidity", "pressure", "temperature", "voltage").contains(metric);
+  }
+
+  double computeNumber(int device, long sampleIndex, String metric) {
+    long word =
+        computeValue(
+            device,
+            sampleIndex,
+            Arrays.binarySearch(QUALIFIERS, metric.getBytes(US_ASCII), Arrays::compare));
+    return isFloat(metric) ? Double.longBitsToDouble(word) : (double) word;
+  }
+
   private long computeValue(int device, long index, int metricIndex) {
     long stream = mixBits(seed + (long) device * METRIC_COUNT + metricIndex) >>> 1;
     return switch (metricIndex) {

@@ -8,6 +8,7 @@ import io.froe.bench.driver.SeriesTable.Sample;
 import io.froe.bench.load.LoadRunner;
 import io.froe.bench.load.RowFormat;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,7 +20,7 @@ import java.util.stream.IntStream;
 final class HistoryTable {
   static final int DEVICES_PER_BATCH = 1000;
 
-  private static final int SAMPLE_COUNT = 1440;
+  static final int SAMPLE_COUNT = 1440;
   private static final long DAY = 20_250_101;
   private static final long DAY_START_MILLIS = 1_735_689_600_000L;
   private static final long INTERVAL_MILLIS = 60_000;
@@ -51,8 +52,20 @@ final class HistoryTable {
     this.wrongAnswerCount = wrongAnswerCount;
   }
 
-  /** Writes the day in time order and compacts it, and returns the file bytes for each value. */
+  /** Returns the start of the minute of a sample. */
+  static Instant getSampleStart(int sampleIndex) {
+    return Instant.ofEpochMilli(DAY_START_MILLIS + INTERVAL_MILLIS * sampleIndex);
+  }
+
+  /** Writes the day and compacts it, and returns the file bytes for each value. */
   double loadTable() throws IOException {
+    writeDay();
+    table.compactTable();
+    return (double) table.getFileBytes() / deviceCount / SAMPLE_COUNT / METRIC_COUNT;
+  }
+
+  /** Writes the day in time order. */
+  void writeDay() throws IOException {
     int batchesPerMinute = (deviceCount - 1) / DEVICES_PER_BATCH + 1;
     long startNanos = System.nanoTime();
     LoadRunner load =
@@ -71,8 +84,6 @@ final class HistoryTable {
     if (failedCount > 0) {
       throw new IOException("the history is incomplete: failedBatchCount=" + failedCount);
     }
-    table.compactTable();
-    return (double) table.getFileBytes() / deviceCount / SAMPLE_COUNT / METRIC_COUNT;
   }
 
   private List<Sample> createBatch(int firstDevice, int sampleIndex) {

@@ -1,6 +1,7 @@
 package io.froe.sql.plan;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.froe.sql.plan.Expression.AggregateCall;
 import io.froe.sql.plan.Expression.Column;
 import io.froe.sql.plan.Operator.Aggregate;
@@ -8,10 +9,10 @@ import io.froe.sql.plan.Operator.Filter;
 import io.froe.sql.plan.Operator.Limit;
 import io.froe.sql.plan.Operator.Project;
 import io.froe.sql.plan.Operator.Sort;
+import io.froe.sql.plan.Operator.Unpack;
 import io.froe.sql.value.QueryMeter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.UnaryOperator;
 
 /**
  * Divides a query between the owners of its ranges and the merging server, and narrows its scan.
@@ -28,6 +29,7 @@ public final class Planner {
       return new QueryPlan(null, List.of(), query.operators(), query.columns());
     }
     List<Operator> operators = new ArrayList<>(query.operators());
+    moveFilterBeforeProjection(operators);
     inlineProjection(operators);
     ColumnUsage usage = ColumnPruner.pruneColumns(operators, table.getColumnTypes());
     ScanDeriver deriver = new ScanDeriver(table);
@@ -55,53 +57,67 @@ public final class Planner {
         query.columns());
   }
 
-  /**
-   * Removes a small projection before the first aggregate, so that UNPACK can pass batches to it.
-   */
-  private static void inlineProjection(List<Operator> operators) {
-    int aggregateIndex = Iterables.indexOf(operators, Aggregate.class::isInstance);
-    int projectIndex =
-        aggregateIndex
-            - (aggregateIndex > 0 && operators.get(aggregateIndex - 1) instanceof Filter ? 2 : 1);
-    if (projectIndex < 0
-        || !(operators.get(projectIndex) instanceof Project project)
-        || project.columns().stream()
-            .anyMatch(column -> column.listNodes().size() > MAX_INLINED_NODE_COUNT)) {
+  /** Lets the first UNPACK apply an outer query's filter to its batches. */
+  private static void moveFilterBeforeProjection(List<Operator> operators) {
+    int index = findInlinableProjection(operators);
+    if (index < 0 || !(operators.get(index + 1) instanceof Filter outerFilter)) {
       return;
     }
-    UnaryOperator<Expression> inliner =
-        expression ->
-            expression.replaceNodes(
-                node ->
-                    node instanceof Column column ? project.columns().get(column.index()) : null);
-    List<Expression> conditions = new ArrayList<>();
-    int startIndex = projectIndex;
-    if (projectIndex > 0 && operators.get(projectIndex - 1) instanceof Filter filter) {
-      conditions.addAll(filter.conditions());
-      startIndex--;
+    Project project = (Project) operators.get(index);
+    List<Expression> conditions =
+        new ArrayList<>(
+            Lists.transform(
+                outerFilter.conditions(), condition -> inlineColumns(condition, project)));
+    operators.remove(index + 1);
+    if (operators.get(index - 1) instanceof Filter innerFilter) {
+      conditions.addAll(0, innerFilter.conditions());
+      operators.remove(--index);
     }
-    if (operators.get(projectIndex + 1) instanceof Filter filter) {
-      filter.conditions().stream().map(inliner).forEach(conditions::add);
+    operators.add(index, new Filter(conditions));
+  }
+
+  /** Lets the first UNPACK pass its batches to an outer query's aggregate. */
+  private static void inlineProjection(List<Operator> operators) {
+    int index = findInlinableProjection(operators);
+    if (index < 0 || !(operators.get(index + 1) instanceof Aggregate aggregate)) {
+      return;
     }
-    Aggregate aggregate = (Aggregate) operators.get(aggregateIndex);
+    Project project = (Project) operators.remove(index);
+    List<AggregateCall> calls = new ArrayList<>();
+    for (AggregateCall call : aggregate.calls()) {
+      calls.add(
+          new AggregateCall(
+              call.type(),
+              call.function(),
+              inlineColumns(call.argument(), project),
+              call.isDistinct(),
+              call.quantileCount(),
+              call.position()));
+    }
     operators.set(
-        aggregateIndex,
+        index,
         new Aggregate(
-            aggregate.keys().stream().map(inliner).toList(),
-            aggregate.calls().stream()
-                .map(
-                    call ->
-                        new AggregateCall(
-                            call.type(),
-                            call.function(),
-                            inliner.apply(call.argument()),
-                            call.isDistinct(),
-                            call.quantileCount(),
-                            call.position()))
-                .toList()));
-    operators.subList(startIndex, aggregateIndex).clear();
-    if (!conditions.isEmpty()) {
-      operators.add(startIndex, new Filter(conditions));
-    }
+            aggregate.keys().stream().map(key -> inlineColumns(key, project)).toList(), calls));
+  }
+
+  /**
+   * Returns the index of a small projection between the first UNPACK, or its filter, and another
+   * operator; or -1.
+   */
+  private static int findInlinableProjection(List<Operator> operators) {
+    int unpackIndex = Iterables.indexOf(operators, Unpack.class::isInstance);
+    int index = unpackIndex + (operators.get(unpackIndex + 1) instanceof Filter ? 2 : 1);
+    return unpackIndex >= 0
+            && index + 1 < operators.size()
+            && operators.get(index) instanceof Project project
+            && project.columns().stream()
+                .allMatch(column -> column.listNodes().size() <= MAX_INLINED_NODE_COUNT)
+        ? index
+        : -1;
+  }
+
+  private static Expression inlineColumns(Expression expression, Project project) {
+    return expression.replaceNodes(
+        node -> node instanceof Column column ? project.columns().get(column.index()) : null);
   }
 }
