@@ -1,4 +1,4 @@
-"""Prints the column n of each query in the arguments. After the first row, awaits the end of input."""
+"""Prints the column n of each argument's query. After the first row, awaits the end of input."""
 
 import asyncio
 import os

@@ -248,7 +248,7 @@ class CommandLineIT {
     runCommand("table set-key-fields queried --remove ENDPOINT");
     Result refusal = executeCommand(command, "table", sql);
     assertThat(refusal.exitCode).isEqualTo(ExitCodes.INVALID_INPUT);
-    assertThat(refusal.errors).contains("the name device is unknown", "[at 1:8]");
+    assertThat(refusal.errors).contains("the name site is unknown", "[at 1:61]");
   }
 
   @Test

@@ -24,6 +24,8 @@ final class TutorialIT {
   private static final Path PROGRAM =
       ClientTools.REPOSITORY.resolve("examples/dashboard/Dashboard.java");
 
+  private static final Path PYTHON_PROGRAM = PROGRAM.resolveSibling("dashboard.py");
+
   @TempDir private Path directory;
 
   @Test
@@ -31,6 +33,9 @@ final class TutorialIT {
     String source = Files.readString(PROGRAM);
     for (String block : findInPage("(?s)```java\n(.*?)```")) {
       assertThat(source).containsIgnoringWhitespaces(block);
+    }
+    for (String block : findInPage("(?s)```python\n(.*?)```")) {
+      assertThat(Files.readString(PYTHON_PROGRAM)).containsIgnoringWhitespaces(block);
     }
   }
 
@@ -52,6 +57,18 @@ final class TutorialIT {
 
       runDocumentedCommands("admin", endpoint);
       assertThat(runProcess(program, endpoint)).isEqualTo(expectedLines);
+      Path image = Path.of("target/dashboard.png");
+      Files.deleteIfExists(image);
+      assertThat(
+              runProcess(
+                  List.of(
+                      ClientTools.getTool("python") + "/bin/python",
+                      PYTHON_PROGRAM.toString(),
+                      image.toString()),
+                  endpoint))
+          .containsExactly(
+              "lima: 12 buckets, highest mean 24.6", "oslo: 12 buckets, highest mean 39.6");
+      assertThat(image).isNotEmptyFile();
     }
   }
 
@@ -65,7 +82,11 @@ final class TutorialIT {
 
   private List<String> runProcess(List<String> command, String endpoint) throws IOException {
     try (ChildProcess process =
-        new ChildProcess(directory, "tutorial", command, Map.of("FROE_ENDPOINT", endpoint))) {
+        new ChildProcess(
+            directory,
+            "tutorial",
+            command,
+            Map.of("FROE_ENDPOINT", endpoint, ClientTools.ENDPOINT_VARIABLE, endpoint))) {
       return process.waitForSuccess();
     }
   }
