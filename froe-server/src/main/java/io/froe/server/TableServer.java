@@ -267,7 +267,8 @@ public final class TableServer {
     services.add(
         admission.guardAdminService(
             UnsupportedCalls.bindService(
-                new TableAdminService(adminProxy, dataApi.getRowDropper()))));
+                new TableAdminService(
+                    adminProxy, dataApi.getRowDropper(), environment.getClusterVersion()))));
     services.add(admission.guardAdminService(adminProxy.createService()));
     services.add(admission.guardAdminService(OperationsService.createService(adminProxy)));
     services.add(hosting.createMaintenanceService());

@@ -20,6 +20,7 @@ import io.froe.protocol.FamilyDescriptor;
 import io.froe.protocol.SavedTable;
 import io.froe.protocol.TableDescriptor;
 import io.froe.protocol.TableQuery;
+import io.froe.protocol.version.VersionGate;
 import io.froe.runtime.Failures;
 import java.io.IOException;
 import java.util.List;
@@ -76,6 +77,10 @@ public final class TableCommand {
       if (!existing.isEmpty()) {
         throw new FroeException(
             Code.ALREADY_EXISTS, "table " + existing.get(0).getName() + " exists");
+      }
+      if (request.getTable().hasRowKeySchema()) {
+        // A server of the previous release would ignore the field.
+        VersionGate.checkFinalized(client.getRoutingTable().getClusterVersion(), "--key-fields");
       }
       String createdName = Failures.joinFuture(client.createTable(request.build())).getName();
       System.out.println("Created " + createdName);

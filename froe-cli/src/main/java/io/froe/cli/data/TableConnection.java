@@ -89,6 +89,7 @@ public final class TableConnection implements AutoCloseable {
     if (routes.getUpdatesCount() == 0) {
       throw new FroeException(Code.UNAVAILABLE, "the server has not yet reached a coordinator");
     }
+    client.getRoutingTable().apply(routes.getUpdates(0));
     return routes.getUpdates(0).getTablesList();
   }
 

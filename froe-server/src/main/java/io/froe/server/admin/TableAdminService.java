@@ -39,8 +39,11 @@ import io.froe.protocol.TableChange;
 import io.froe.protocol.TableDescriptor;
 import io.froe.protocol.TableList;
 import io.froe.protocol.TableQuery;
+import io.froe.protocol.version.VersionGate;
+import io.froe.runtime.ClusterVersion;
 import io.froe.server.api.bigtable.RowDropper;
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
 import java.util.Comparator;
 import java.util.List;
@@ -50,14 +53,25 @@ import java.util.concurrent.CompletableFuture;
 public final class TableAdminService extends BigtableTableAdminGrpc.BigtableTableAdminImplBase {
   private final AdminProxy proxy;
   private final RowDropper rowDropper;
+  private final ClusterVersion clusterVersion;
 
-  public TableAdminService(AdminProxy proxy, RowDropper rowDropper) {
+  public TableAdminService(AdminProxy proxy, RowDropper rowDropper, ClusterVersion clusterVersion) {
+    this.clusterVersion = clusterVersion;
     this.rowDropper = rowDropper;
     this.proxy = proxy;
   }
 
   @Override
   public void createTable(CreateTableRequest request, StreamObserver<Table> observer) {
+    try {
+      if (request.getTable().hasRowKeySchema()) {
+        // A coordinator of the previous release would ignore the field.
+        VersionGate.checkFinalized(clusterVersion, "row_key_schema");
+      }
+    } catch (StatusRuntimeException e) {
+      observer.onError(e);
+      return;
+    }
     sendResponse(
         proxy
             .forwardCall(AdminServiceGrpc.getCreateTableMethod(), request)

@@ -9,10 +9,13 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.froe.cli.command.TableName;
 import io.froe.client.FroeClient;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /**
@@ -73,6 +76,9 @@ final class SqlScans {
       Object value = ((List<?>) cell).get(1);
       column
           .addCellsBuilder()
+          .setTimestampMicros(
+              TimeUnit.MICROSECONDS.convert(
+                  Duration.between(Instant.EPOCH, (Instant) ((List<?>) cell).get(0))))
           .setValue(
               value instanceof Long sum
                   ? ByteString.copyFrom(Longs.toByteArray(sum))
