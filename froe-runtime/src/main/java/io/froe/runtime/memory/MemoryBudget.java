@@ -87,6 +87,12 @@ public final class MemoryBudget {
     pool.resizeCache(newBytes - byteCount, newBytes);
   }
 
+  /** Like {@link #addUsedBytes}, until the result is closed. */
+  public MemoryReservation chargeBytes(long byteCount) {
+    addUsedBytes(byteCount);
+    return new MemoryReservation(this, byteCount);
+  }
+
   public void releaseBytes(long byteCount) {
     addUsedBytes(-byteCount);
   }

@@ -10,7 +10,16 @@ public final class MemoryReservation implements AutoCloseable {
   private long reservedBytes;
 
   public MemoryReservation(MemoryBudget budget) {
+    this(budget, 0);
+  }
+
+  MemoryReservation(MemoryBudget budget, long reservedBytes) {
     this.budget = budget;
+    this.reservedBytes = reservedBytes;
+  }
+
+  public long getReservedBytes() {
+    return reservedBytes;
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.froe.server.hosting;
 
 import com.google.protobuf.ByteString;
+import io.froe.protocol.RangeRequest;
 import io.froe.storage.range.Range;
 import io.froe.storage.range.context.RangeContext;
 import io.froe.storage.row.TableSchema;
@@ -31,6 +32,12 @@ public interface RangeHost {
 
   /** Returns the assigned range that contains {@code key}, in whatever state it is. */
   @Nullable Range findRange(long tableId, ByteString key);
+
+  default @Nullable Range findRange(RangeRequest request, ByteString key) {
+    TableSchema table =
+        findTable(request.getTableName(), request.getTableId(), request.getValidity().getOwner());
+    return table == null ? null : findRange(table.getTableId(), key);
+  }
 
   /** Reports that a request waits for the replay of {@code range}. */
   void notifyWaiting(Range range);

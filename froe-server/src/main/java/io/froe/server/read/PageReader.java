@@ -14,6 +14,7 @@ import io.froe.protocol.ScanRequest;
 import io.froe.protocol.keys.RowKeys;
 import io.froe.runtime.Environment;
 import io.froe.runtime.memory.MemoryBudget;
+import io.froe.runtime.memory.MemoryReservation;
 import io.froe.server.filter.CompiledFilter;
 import io.froe.storage.cell.ReadMode;
 import io.froe.storage.cell.WouldBlockException;
@@ -36,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A read in {@link ReadMode#CACHED_ONLY} stops after a little work, and a blocking one then
  * continues from there. Not thread-safe.
  */
-public final class PageReader {
+final class PageReader {
   private static final long MAX_PAGE_BYTES = 256L << 20;
 
   /** The work that a network thread may do, in bytes of rows and their overhead. */
@@ -49,13 +50,14 @@ public final class PageReader {
   private static final int MAX_UNRESERVED_BYTES = 4 << 10;
 
   /** The size and the duration after which a page ends, and the memory for unfinished pages. */
-  public record Limits(long pageBytes, long pageNanos, MemoryBudget queueBudget) {}
+  record Limits(long pageBytes, long pageNanos, MemoryBudget queueBudget) {}
 
   private final Environment environment;
   private final Limits limits;
   private final Range range;
   private final ScanRequest request;
   private final ChunkWriter writer;
+  private final MemoryReservation queuedRows;
 
   private @Nullable CompiledFilter compiledFilter;
   private long sampleSeed;
@@ -64,15 +66,15 @@ public final class PageReader {
   private @Nullable ByteString lastKey;
   private boolean isLastRowRemoved;
   private long examinedBytes;
-  private long queuedBytes;
   private long nextClockCheckStepCount;
   private long deadlineNanos;
 
-  public PageReader(Environment environment, Limits limits, Range range, ScanRequest request) {
+  PageReader(Environment environment, Limits limits, Range range, ScanRequest request) {
     this.environment = environment;
     this.limits = limits;
     this.range = range;
     this.request = request;
+    queuedRows = new MemoryReservation(limits.queueBudget);
     sampleSeed = request.getSampleSeed();
     long expectedRowCount =
         request.getIntervals(0).getIsSingleRow()
@@ -82,7 +84,7 @@ public final class PageReader {
   }
 
   /** Reads the page. The caller must check the read lease afterwards. */
-  public ScanPage readPage(ReadBudget budget)
+  ScanPage readPage(ReadBudget budget)
       throws RangeUnavailableException, InvalidRequestException, IOException {
     try {
       return readIntervals(budget);
@@ -97,10 +99,9 @@ public final class PageReader {
       if (writer.getTotalBytes() > MAX_UNRESERVED_BYTES) {
         // Finished rows do not wait for a large one, which their client may never ask for.
         if (budget.getMode() != ReadMode.CACHED_ONLY
-            || !limits.queueBudget.tryReserveBytes(writer.getTotalBytes())) {
+            || !queuedRows.tryAddBytes(writer.getTotalBytes())) {
           return createPage(getRemainderBound());
         }
-        queuedBytes = writer.getTotalBytes();
       }
       throw e;
     }
@@ -110,10 +111,8 @@ public final class PageReader {
    * Must be called when no queue holds this reader any more, which can be long after a
    * cancellation.
    */
-  public void releaseMemory() {
-    if (queuedBytes > 0) {
-      limits.queueBudget.releaseBytes(queuedBytes);
-    }
+  void releaseMemory() {
+    queuedRows.close();
   }
 
   /** The key is a view that would retain its whole block. */

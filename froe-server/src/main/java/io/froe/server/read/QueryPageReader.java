@@ -34,7 +34,7 @@ import java.util.function.BooleanSupplier;
  * One attempt to apply the owners' part of a query to one page of a range. After a failure, the
  * next attempt starts the page again.
  */
-public final class QueryPageReader implements QueryMeter.Limits {
+final class QueryPageReader implements QueryMeter.Limits {
   /** Smaller than a message of {@code ReadPage}, so that a large page can be divided. */
   private static final int PART_BYTES = 256 << 10;
 
@@ -47,7 +47,7 @@ public final class QueryPageReader implements QueryMeter.Limits {
   private final ReadBudget budget;
   private final long deadlineNanos;
 
-  public QueryPageReader(
+  QueryPageReader(
       Environment environment, PageReader.Limits limits, Range range, ReadBudget budget) {
     this.environment = environment;
     this.limits = limits;
@@ -57,7 +57,7 @@ public final class QueryPageReader implements QueryMeter.Limits {
   }
 
   /** Reads the page. The caller must check the read lease afterwards. */
-  public ScanPage readPage(ScanRequest request, QueryCompiler compiler)
+  ScanPage readPage(ScanRequest request, QueryCompiler compiler)
       throws InvalidRequestException, RangeUnavailableException, IOException {
     if (budget.getMode() == ReadMode.CACHED_ONLY) {
       throw new WouldBlockException(); // Parsing and planning can be too slow for a network thread.

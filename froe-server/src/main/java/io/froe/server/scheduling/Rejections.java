@@ -15,6 +15,7 @@ import io.froe.storage.row.ReadAbandonedException;
 import io.froe.storage.row.RowTooLargeException;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -143,6 +144,10 @@ public final class Rejections {
 
   public static RangeResponse createResponse(Rejection rejection) {
     return RangeResponse.newBuilder().setRejection(rejection).build();
+  }
+
+  public static CompletableFuture<RangeResponse> rejectRequest(Rejection rejection) {
+    return CompletableFuture.completedFuture(createResponse(rejection));
   }
 
   private static Rejection createRejection(Rejection.Reason reason, String message) {

@@ -4,6 +4,7 @@ import io.froe.protocol.Rejection;
 import io.froe.runtime.Cancellable;
 import io.froe.runtime.Environment;
 import io.froe.runtime.memory.MemoryBudget;
+import io.froe.runtime.memory.MemoryReservation;
 import io.froe.runtime.memory.MemoryUse;
 import io.froe.server.hosting.RangeHost;
 import io.froe.server.scheduling.Rejections;
@@ -21,7 +22,7 @@ import java.util.concurrent.Executor;
  *
  * <p>Thread-safe. All waiters share one callback, so an expired request leaves nothing behind.
  */
-public final class BackPressure {
+final class BackPressure {
 
   private static final int REQUEST_OVERHEAD_BYTES = 1024;
 
@@ -37,9 +38,10 @@ public final class BackPressure {
 
   private boolean isSubscribed;
 
-  private record Waiter(CompletableFuture<Boolean> result, long bytes, Cancellable timer) {}
+  private record Waiter(
+      CompletableFuture<Boolean> result, MemoryReservation memory, Cancellable timer) {}
 
-  public BackPressure(Environment environment, RangeHost host, Duration timeout) {
+  BackPressure(Environment environment, RangeHost host, Duration timeout) {
     this.environment = environment;
     executor = environment.createExecutor("back-pressure", environment.getProcessorCount());
     this.host = host;
@@ -50,21 +52,20 @@ public final class BackPressure {
   /**
    * Completes with true when the write may proceed, after a wait on a pool; with false at a limit.
    */
-  public CompletableFuture<Boolean> awaitCapacity(long heapBytes) {
+  CompletableFuture<Boolean> awaitCapacity(long heapBytes) {
     if (host.tryBypassThrottle(heapBytes)) {
       return CompletableFuture.completedFuture(true);
     }
     environment.reachProbe("api.back-pressure");
     CompletableFuture<Boolean> result = new CompletableFuture<>();
-    long bytes = heapBytes + REQUEST_OVERHEAD_BYTES;
     synchronized (this) {
       if (budget.isExceeded() && !waitersById.isEmpty()) {
         return CompletableFuture.completedFuture(false);
       }
       long id = nextWaiterId++;
-      budget.addUsedBytes(bytes);
+      MemoryReservation memory = budget.chargeBytes(heapBytes + REQUEST_OVERHEAD_BYTES);
       waitersById.put(
-          id, new Waiter(result, bytes, environment.schedule(timeout, () -> expireWaiter(id))));
+          id, new Waiter(result, memory, environment.schedule(timeout, () -> expireWaiter(id))));
       if (isSubscribed) {
         return result;
       }
@@ -74,7 +75,7 @@ public final class BackPressure {
     return result;
   }
 
-  public Rejection createRejection() {
+  Rejection createRejection() {
     return Rejections.createUnavailable("the server is overloaded: " + host.describeOverload());
   }
 
@@ -102,7 +103,7 @@ public final class BackPressure {
   }
 
   private void completeWaiter(Waiter waiter, boolean hasCapacity) {
-    budget.releaseBytes(waiter.bytes);
+    waiter.memory.close();
     if (!hasCapacity) {
       environment.reachProbe("api.back-pressure-timeout");
     }

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * Bounds the memory of dropped row ranges. A flush does not free it, because a file keeps its drops
  * in memory until a compaction has applied them. Thread-safe.
  */
-public final class DropLimiter {
+final class DropLimiter {
   private static final Logger logger = LoggerFactory.getLogger(DropLimiter.class);
   private static final int POOL_BYTES_PER_DROP_BYTE = 16;
 
@@ -35,14 +35,14 @@ public final class DropLimiter {
   private final Set<Range> rangesWithDrops = new LinkedHashSet<>();
   private long unmeasuredBytes;
 
-  public DropLimiter(MemoryPlan plan) {
+  DropLimiter(MemoryPlan plan) {
     maxDropBytes = plan.getPoolBytes() / POOL_BYTES_PER_DROP_BYTE;
   }
 
   /**
    * Returns null if {@code range} may drop {@code interval}. Blocks only if {@code mode} allows it.
    */
-  public @Nullable Rejection checkDrop(Range range, KeyInterval interval, ReadMode mode)
+  @Nullable Rejection checkDrop(Range range, KeyInterval interval, ReadMode mode)
       throws WouldBlockException {
     long dropBytes = RangeEdit.estimateMemoryBytes(interval.getSerializedSize());
     List<Range> ranges;

@@ -14,7 +14,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link AttemptValidity} of a request that has arrived at this server. Immutable. */
-public final class RequestValidity {
+final class RequestValidity {
   /**
    * A call of froe-client outlives its attempts, unless its process dies. So an attempt needs a
    * confirmation only after this long in transit, when a restarted process may have written.
@@ -28,7 +28,7 @@ public final class RequestValidity {
   private final BooleanSupplier isRevoked;
   private final long arrivalNanos;
 
-  public RequestValidity(
+  RequestValidity(
       Environment environment,
       RoutingTable routingTable,
       AttemptValidity validity,
@@ -44,18 +44,18 @@ public final class RequestValidity {
   }
 
   /** Returns false for the froe-client of releases 0.1.0 and 6caa28a3. */
-  public boolean hasExpiry() {
+  boolean hasExpiry() {
     return validity.getOwner() != 0;
   }
 
   /** Returns whether the execution of a request to one range may begin. */
-  public boolean allowsStart() {
+  boolean allowsStart() {
     return !isRevoked.getAsBoolean()
         && arrivalNanos - computeExpiry(validity.getArrivalTimeoutMillis()) < 0;
   }
 
   /** {@code isFirstAttempt} is whether no earlier attempt had the token of the entry. */
-  public WriteAttempt createAttempt(int entryIndex, boolean isFirstAttempt) {
+  WriteAttempt createAttempt(int entryIndex, boolean isFirstAttempt) {
     Deferral deferral =
         validity.getDeferralsCount() == 0 ? null : validity.getDeferralsMap().get(entryIndex);
     int confirmationMillis =
@@ -80,7 +80,7 @@ public final class RequestValidity {
   }
 
   /** Returns {@code rejection}, with its times if it is a deferral. */
-  public Rejection addDeferralTimes(Rejection rejection) {
+  Rejection addDeferralTimes(Rejection rejection) {
     if (!rejection.hasDeferral()) {
       return rejection;
     }

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * Applies one request's blind writes, with one wait for the log. An entry that its range cannot
  * take now is rejected, so it delays no other. Never blocks; used once.
  */
-public final class WriteRowsHandler {
+final class WriteRowsHandler {
   private final RangeHost host;
   private final RequestScheduler scheduler;
   private final int entryCount;
@@ -53,7 +53,7 @@ public final class WriteRowsHandler {
   /** The rejection for a follower of the last entry; null if that entry is settled. */
   private @Nullable Rejection followerRejection;
 
-  public WriteRowsHandler(
+  WriteRowsHandler(
       RangeHost host,
       RequestScheduler scheduler,
       int entryCount,
@@ -67,7 +67,7 @@ public final class WriteRowsHandler {
   }
 
   /** Does not retain {@code request}, which no budget counts during the wait for the log. */
-  public CompletableFuture<WriteRowsResponse> writeEntries(WriteRowsRequest request) {
+  CompletableFuture<WriteRowsResponse> writeEntries(WriteRowsRequest request) {
     if (!validity.hasExpiry()) {
       return CompletableFuture.completedFuture(rejectRemainingEntries(Rejections.MISSING_EXPIRY));
     }
@@ -128,7 +128,7 @@ public final class WriteRowsHandler {
   }
 
   /** Returns the response in which every entry that has no rejection yet has this one. */
-  public WriteRowsResponse rejectRemainingEntries(Rejection rejection) {
+  WriteRowsResponse rejectRemainingEntries(Rejection rejection) {
     for (int index = 0; index < entryCount; index++) {
       if (!isRejectedByIndex.get(index)) {
         rejectEntry(index, rejection);

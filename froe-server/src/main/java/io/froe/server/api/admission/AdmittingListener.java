@@ -6,6 +6,7 @@ import com.google.protobuf.MessageLite;
 import io.froe.rpc.server.lease.CallerConfirmer;
 import io.froe.runtime.Environment;
 import io.froe.runtime.memory.MemoryBudget;
+import io.froe.runtime.memory.MemoryReservation;
 import io.froe.transport.CallerLease;
 import io.froe.transport.Refusals;
 import io.froe.transport.security.AccessPolicy;
@@ -50,7 +51,7 @@ final class AdmittingListener<Q> extends ServerCall.Listener<Object> {
   // Confined to the events.
   private @Nullable LargeRequest admittedRequest;
   private @Nullable RequestReservation reservation;
-  private long waitBytes;
+  private final MemoryReservation waitMemory;
   private boolean isClosed;
 
   AdmittingListener(
@@ -63,6 +64,7 @@ final class AdmittingListener<Q> extends ServerCall.Listener<Object> {
     this.environment = environment;
     this.pools = pools;
     this.waitBudget = waitBudget;
+    waitMemory = new MemoryReservation(waitBudget);
     this.call = call;
     this.marshaller = marshaller;
     this.service = service;
@@ -221,7 +223,7 @@ final class AdmittingListener<Q> extends ServerCall.Listener<Object> {
             .run(service::onHalfClose);
       }
     }
-    releaseWaitMemory();
+    waitMemory.close();
     if (admittedRequest != null && admittedRequest.isOrdinaryBatch()) {
       releaseMemory();
     }
@@ -254,22 +256,11 @@ final class AdmittingListener<Q> extends ServerCall.Listener<Object> {
       return admittedRequest.tryReserveForQueue();
     }
     long byteCount = (long) PARSED_SIZE_FACTOR * request.getSerializedSize();
-    if (!waitBudget.tryReserveBytes(byteCount)) {
-      return false;
-    }
-    waitBytes += byteCount;
-    return true;
-  }
-
-  private void releaseWaitMemory() {
-    if (waitBytes > 0) {
-      waitBudget.releaseBytes(waitBytes);
-      waitBytes = 0;
-    }
+    return waitMemory.tryAddBytes(byteCount);
   }
 
   private void releaseMemory() {
-    releaseWaitMemory();
+    waitMemory.close();
     if (reservation != null) {
       reservation.releaseMemory();
     }

@@ -34,6 +34,7 @@ import io.froe.rpc.server.lease.CallerConfirmer;
 import io.froe.runtime.Environment;
 import io.froe.runtime.memory.MemoryBudget;
 import io.froe.runtime.memory.MemoryPool;
+import io.froe.runtime.memory.MemoryReservation;
 import io.froe.runtime.memory.MemoryUse;
 import io.froe.server.api.admission.RequestAdmission;
 import io.froe.server.api.admission.RequestReservation;
@@ -271,9 +272,9 @@ public final class BigtableService extends BigtableGrpc.BigtableImplBase {
                 .asException());
         return;
       }
-      long byteCount = RequestAdmission.estimateUnreservedBytes(request);
-      waitBudget.addUsedBytes(byteCount);
-      table = table.whenComplete((unused, failure) -> waitBudget.releaseBytes(byteCount));
+      MemoryReservation memory =
+          waitBudget.chargeBytes(RequestAdmission.estimateUnreservedBytes(request));
+      table = table.whenComplete((unused, failure) -> memory.close());
     }
     table
         .thenAccept(action)
