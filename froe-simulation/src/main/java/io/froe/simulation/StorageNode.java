@@ -1,5 +1,6 @@
 package io.froe.simulation;
 
+import io.froe.logservice.replica.ServiceHost;
 import java.time.Duration;
 
 /** One simulated DataNode. Its replicas are kept by their files. */
@@ -39,6 +40,10 @@ public final class StorageNode {
 
   public boolean isResponsive() {
     return isRunning && !isPaused;
+  }
+
+  public ServiceHost getServiceHost() {
+    return logService;
   }
 
   public SimulatedSegmentDisk getSegmentDisk() {

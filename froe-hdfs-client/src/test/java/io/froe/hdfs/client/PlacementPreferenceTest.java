@@ -68,9 +68,43 @@ class PlacementPreferenceTest {
     assertThat(selectHosts(preference, 6, 3)).containsExactly("host-4", "host-0", "host-2");
   }
 
+  @Test
+  void addsNoFourthNodeThatIsDegradedOrAllowsAQuorumInOneRack() {
+    PlacementPreference preference =
+        new PlacementPreference("client", "other", Set.of(), /* prefersLocal= */ false);
+
+    assertThat(selectHosts(4, preference, 4, 3)).hasSize(4);
+    assertThat(selectHosts(4, preference, 4, 1)).hasSize(4);
+    assertThat(selectHosts(4, preference, 4, 3, "host-1")).hasSize(3);
+    assertThat(selectHosts(4, preference, 5, 2, "host-3"))
+        .containsExactly("host-0", "host-1", "host-2");
+  }
+
+  @Test
+  void putsTwoReplicasOfAStandbySegmentInAnotherRackThanThoseOfTheCurrentOne() {
+    PlacementPreference preference =
+        new PlacementPreference(
+            "client",
+            "other",
+            Set.of("host-9:1", "host-6:1", "host-7:1", "host-8:1"),
+            /* prefersLocal= */ false);
+
+    assertThat(selectHosts(4, preference, 10, 3))
+        .containsExactly("host-0", "host-1", "host-2", "host-4");
+  }
+
   /** Each of {@code degradedHosts} has a higher degradation level than its predecessor. */
   private static List<String> selectHosts(
       PlacementPreference preference, int nodeCount, int rackCount, String... degradedHosts) {
+    return selectHosts(3, preference, nodeCount, rackCount, degradedHosts);
+  }
+
+  private static List<String> selectHosts(
+      int maxCount,
+      PlacementPreference preference,
+      int nodeCount,
+      int rackCount,
+      String... degradedHosts) {
     List<DatanodeInfo> nodes =
         IntStream.range(0, nodeCount)
             .mapToObj(
@@ -84,7 +118,8 @@ class PlacementPreferenceTest {
                         .build())
             .toList();
     return preference
-        .selectNodes(nodes, node -> 1 + List.of(degradedHosts).indexOf(node.getHostName()), 3)
+        .selectNodes(
+            nodes, node -> 1 + List.of(degradedHosts).indexOf(node.getHostName()), maxCount)
         .stream()
         .map(DatanodeInfo::getHostName)
         .toList();

@@ -14,8 +14,8 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 
-/** The files of a {@link SegmentDisk} in a local file system. Its subclass accounts for space. */
-public abstract class LocalSegmentDisk implements SegmentDisk {
+/** A {@link SegmentDisk} in a local file system. A subclass reserves space from other writers. */
+public class LocalSegmentDisk implements SegmentDisk {
   /** The suffix is the version of the format. */
   public static final String DIRECTORY_NAME = "froe-segments-1";
 
@@ -23,7 +23,7 @@ public abstract class LocalSegmentDisk implements SegmentDisk {
   private final Path directory;
 
   /** Writes nothing yet, because a full disk must still serve its replicas. */
-  protected LocalSegmentDisk(Path volume) {
+  public LocalSegmentDisk(Path volume) {
     this.volume = volume;
     directory = volume.resolve(DIRECTORY_NAME);
   }
@@ -71,6 +71,17 @@ public abstract class LocalSegmentDisk implements SegmentDisk {
       channel.force(/* metaData= */ true);
     }
   }
+
+  @Override
+  public long getAvailableBytes() throws IOException {
+    return Files.getFileStore(volume).getUsableSpace();
+  }
+
+  @Override
+  public void reserveSpace(long byteCount) {}
+
+  @Override
+  public void releaseSpace(long byteCount) {}
 
   @Override
   public String toString() {

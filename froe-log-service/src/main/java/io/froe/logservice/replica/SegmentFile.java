@@ -76,7 +76,7 @@ public final class SegmentFile implements Closeable {
   }
 
   /** Returns empty if the record is missing, torn, or of the file's earlier segment. */
-  Optional<LengthRecord> findRecord() throws IOException {
+  public Optional<LengthRecord> findRecord() throws IOException {
     byte[] bytes = new byte[RECORD_LENGTH];
     if (file.getSize() >= RECORD_LENGTH) {
       file.readFully(0, bytes, RECORD_LENGTH);

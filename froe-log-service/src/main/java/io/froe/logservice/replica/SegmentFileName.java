@@ -24,8 +24,13 @@ public record SegmentFileName(long segmentId, long markerId, int salt) {
         : Optional.empty();
   }
 
+  /** Returns the start of the names of all replicas of a segment. */
+  public static String formatPrefix(long segmentId) {
+    return "%016x-".formatted(segmentId);
+  }
+
   @Override
   public String toString() {
-    return "%016x-%016x-%08x.segment".formatted(segmentId, markerId, salt);
+    return formatPrefix(segmentId) + "%016x-%08x.segment".formatted(markerId, salt);
   }
 }

@@ -146,6 +146,9 @@ public final class BatchReader {
   }
 
   private void loadWindow(long offset) throws IOException {
+    if (offset >= length) {
+      throw new CorruptLogException(path, offset, "the file ends at length=" + length);
+    }
     long end = Math.min(length, Math.max(offset + Chunks.LENGTH, readAheadEnd));
     int windowLength = (int) Math.min(Chunks.roundUpToChunk(end - offset), MAX_WINDOW_LENGTH);
     if (window.capacity() < windowLength) {

@@ -233,6 +233,16 @@ class LogSealerTest {
   }
 
   @Test
+  void reportsAFirstFileWithoutAHeader() throws IOException {
+    log.directStore.createDirectories(DIRECTORY);
+    writeFile(getPath(1), new byte[100], 100);
+    LogSealer sealer = new LogSealer(log.writerProcess, log.directStore, log.settings);
+
+    assertThatThrownBy(() -> sealer.readFirstHeader(DIRECTORY))
+        .isInstanceOf(CorruptLogException.class);
+  }
+
+  @Test
   void announcesClosedFilesBeforeTheFenceEnds() throws IOException {
     writeThreeFiles();
     log.hdfs.addFaultInjector(

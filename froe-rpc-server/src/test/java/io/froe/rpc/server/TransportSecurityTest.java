@@ -22,6 +22,7 @@ import io.froe.protocol.ScanRequest;
 import io.froe.protocol.VerdictQuery;
 import io.froe.protocol.VerdictServiceGrpc;
 import io.froe.rpc.server.bulk.BulkStreamsTest;
+import io.froe.rpc.server.frames.FrameSocketsTest;
 import io.froe.rpc.server.limit.AnonymousCallLimiter;
 import io.froe.runtime.Settings;
 import io.froe.transport.UnaryCalls;
@@ -141,6 +142,25 @@ class TransportSecurityTest {
     for (Settings settings :
         List.of(Settings.DEFAULTS, createCertificateSettings("node", otherCa))) {
       assertThatThrownBy(() -> countBulkFrames(bulkEndpoint, settings))
+          .isInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
+  void exchangesFramesOnlyBetweenNodes() throws IOException {
+    Settings node = createCertificateSettings("node", CA);
+    HeldCertificate otherCa = new HeldCertificate.Builder().certificateAuthority(0).build();
+    List<byte[]> frames = List.of(new byte[100_000], new byte[1]);
+
+    assertThat(FrameSocketsTest.echoFrames(node, node, frames)).containsExactlyElementsOf(frames);
+    for (Settings other :
+        List.of(
+            Settings.DEFAULTS,
+            createCertificateSettings("admin", CA),
+            createCertificateSettings("node", otherCa))) {
+      assertThatThrownBy(() -> FrameSocketsTest.echoFrames(other, node, frames))
+          .isInstanceOf(IOException.class);
+      assertThatThrownBy(() -> FrameSocketsTest.echoFrames(node, other, frames))
           .isInstanceOf(IOException.class);
     }
   }

@@ -2,13 +2,16 @@ package io.froe.testing.chaos;
 
 import static com.google.common.collect.ImmutableSet.toImmutableSet;
 
-import com.google.common.collect.ImmutableListMultimap;
-import com.google.common.collect.Multimaps;
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import io.froe.cli.cluster.LocalCluster;
 import io.froe.cli.cluster.Node;
 import io.froe.daemon.config.Role;
 import io.froe.hdfs.client.HdfsDefaults;
+import io.froe.hdfs.client.HdfsSegmentMetadata;
 import io.froe.hdfs.client.HdfsSettings;
+import io.froe.logservice.replica.SegmentFileName;
+import io.froe.protocol.SegmentDescriptor;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.StorePaths;
 import java.io.Closeable;
@@ -17,8 +20,10 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
@@ -29,7 +34,10 @@ import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
 
 /** Asks the NameNode where the cluster's blocks are, so that faults hit the ones that matter. */
 public final class BlockInventory implements Closeable {
-  /** One block. {@code fileName} is the name of its replicas on the DataNodes' disks. */
+  /**
+   * One block or segment. {@code fileName} is the name of a block's replicas on the DataNodes'
+   * disks, or the start of those of a segment.
+   */
   public record Block(String path, String fileName, boolean isOpen, List<Node> replicaNodes) {}
 
   private final DistributedFileSystem fileSystem;
@@ -63,19 +71,26 @@ public final class BlockInventory implements Closeable {
    */
   List<String> listUnderReplicatedFiles() throws IOException {
     List<Block> blocks = listBlocks();
-    ImmutableListMultimap<String, ReplicaFile> replicasByName =
-        Multimaps.index(ReplicaFile.listReplicas(dataNodes), ReplicaFile::blockName);
+    Table<String, Node, Long> replicaLengths = HashBasedTable.create();
+    for (ReplicaFile replica : ReplicaFile.listReplicas(dataNodes)) {
+      replicaLengths.put(replica.blockName(), replica.node(), replica.getLength());
+    }
+    for (SegmentReplicaFile replica : SegmentReplicaFile.listReplicas(dataNodes)) {
+      replicaLengths.put(
+          SegmentFileName.formatPrefix(replica.name().segmentId()),
+          replica.node(),
+          replica.findValidLength());
+    }
     // A file that is deleted after the first listing loses its replicas too.
     Set<String> remainingNames =
         listBlocks().stream().map(Block::fileName).collect(toImmutableSet());
     List<String> paths = new ArrayList<>();
     for (Block block : blocks) {
-      List<ReplicaFile> replicas = replicasByName.get(block.fileName());
-      long count =
-          replicas.stream().map(ReplicaFile::node).filter(block.replicaNodes()::contains).count();
+      Map<Node, Long> lengthsByNode = replicaLengths.row(block.fileName());
+      long count = block.replicaNodes().stream().filter(lengthsByNode::containsKey).count();
       if (count < FileStore.REPLICA_COUNT
           && remainingNames.contains(block.fileName())
-          && (!block.isOpen() || isNeededLogFile(block, replicas))) {
+          && (!block.isOpen() || isNeededLogFile(block, lengthsByNode.values()))) {
         paths.add(block.path());
       }
     }
@@ -95,9 +110,9 @@ public final class BlockInventory implements Closeable {
     fileSystem.close();
   }
 
-  private boolean isNeededLogFile(Block block, List<ReplicaFile> replicas) throws IOException {
+  private boolean isNeededLogFile(Block block, Collection<Long> replicaLengths) throws IOException {
     return block.path().endsWith(".log")
-        && replicas.stream().anyMatch(replica -> replica.getLength() > ReplicaFile.CHUNK_BYTES)
+        && replicaLengths.stream().anyMatch(length -> length > ReplicaFile.CHUNK_BYTES)
         && Arrays.stream(fileSystem.globStatus(new Path(block.path() + ".prefix-*")))
             .noneMatch(copy -> copy.getPath().getName().matches(".*\\.prefix-\\d+"));
   }
@@ -120,6 +135,13 @@ public final class BlockInventory implements Closeable {
     LocatedBlocks located;
     try {
       located = fileSystem.getClient().getLocatedBlocks(path, 0, Long.MAX_VALUE);
+      byte[] descriptor =
+          path.endsWith(".log")
+              ? fileSystem.getXAttrs(file).get(HdfsSegmentMetadata.DESCRIPTOR_ATTRIBUTE)
+              : null;
+      if (descriptor != null && located.getFileLength() > 0) {
+        return List.of(describeSegment(path, SegmentDescriptor.parseFrom(descriptor)));
+      }
     } catch (FileNotFoundException e) {
       return List.of();
     }
@@ -132,6 +154,21 @@ public final class BlockInventory implements Closeable {
                     located.isUnderConstruction(),
                     findNodes(block)))
         .toList();
+  }
+
+  private Block describeSegment(String path, SegmentDescriptor descriptor) {
+    List<Node> nodes =
+        dataNodes.stream()
+            .filter(
+                node ->
+                    descriptor.getNodesList().stream()
+                        .anyMatch(holder -> holder.getName().endsWith(":" + node.port())))
+            .toList();
+    return new Block(
+        path,
+        SegmentFileName.formatPrefix(descriptor.getSegmentId()),
+        !descriptor.hasClosedLength(),
+        nodes);
   }
 
   private List<Node> findNodes(LocatedBlock block) {

@@ -2,6 +2,8 @@ package io.froe.testing.chaos;
 
 import io.froe.cli.cluster.Node;
 import io.froe.daemon.config.Role;
+import io.froe.logservice.replica.SegmentFile.LengthRecord;
+import io.froe.logservice.replica.SegmentFileName;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -131,6 +133,14 @@ final class DiskFaults {
       if (replica.isOpen() && replica.getLength() > 0 && blockNames.contains(replica.blockName())) {
         replica.truncateTo(fault.random.nextLong(replica.getLength()));
         replica.moveToFinalized();
+      }
+    }
+    for (SegmentReplicaFile replica : SegmentReplicaFile.listReplicas(List.of(dataNode))) {
+      long length = replica.findValidLength();
+      if (length > 0
+          && blockNames.contains(SegmentFileName.formatPrefix(replica.name().segmentId()))) {
+        replica.storeRecord(new LengthRecord(length, /* isFinal= */ true));
+        replica.truncateTo(fault.random.nextLong(length));
       }
     }
   }

@@ -6,6 +6,8 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.froe.logservice.replica.SegmentFile;
+import io.froe.logservice.replica.SegmentFileName;
 import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -52,7 +54,7 @@ final class Disks {
   /** Deletes the replicas, and keeps the DataNode's identity. */
   static void deleteBlockFiles(Path directory) throws IOException {
     for (Path file : listFiles(directory)) {
-      if (file.getFileName().toString().startsWith("blk_")) {
+      if (file.getFileName().toString().startsWith("blk_") || isSegment(file)) {
         Files.delete(file);
       }
     }
@@ -63,7 +65,12 @@ final class Disks {
       throws IOException {
     Path path =
         listFiles(directory).stream()
-            .filter(file -> file.endsWith(blockFileName) && file.toFile().length() > offset)
+            .filter(
+                file ->
+                    (file.endsWith(blockFileName)
+                            || (isSegment(file)
+                                && file.getFileName().toString().startsWith(blockFileName)))
+                        && file.toFile().length() > offset)
             .findFirst()
             .orElse(null);
     if (path == null) {
@@ -76,10 +83,14 @@ final class Disks {
     } catch (NoSuchFileException e) {
       return () -> {};
     }
-    invertByte(channel, offset);
+    long position = offset + (isSegment(path) ? SegmentFile.PAGE_LENGTH : 0);
+    invertByte(channel, position);
     return () -> {
       try (channel) {
-        invertByte(channel, offset);
+        // A recycled file belongs to another segment.
+        if (!isSegment(path) || Files.exists(path)) {
+          invertByte(channel, position);
+        }
       }
     };
   }
@@ -144,5 +155,9 @@ final class Disks {
         throw e;
       }
     }
+  }
+
+  private static boolean isSegment(Path file) {
+    return SegmentFileName.parseName(file.getFileName().toString()).isPresent();
   }
 }

@@ -2,6 +2,8 @@ package io.froe.testing.chaos;
 
 import static io.froe.runtime.filestore.FileStore.REPLICA_COUNT;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Multimaps;
 import io.froe.cli.cluster.Node;
 import io.froe.daemon.config.Role;
@@ -29,6 +31,10 @@ final class PowerLoss {
         replica.dropUnacknowledgedBytes(noteFiles);
       }
     }
+    for (SegmentReplicaFile replica :
+        SegmentReplicaFile.listReplicas(fault.cluster.getNodes(Role.DATANODE))) {
+      replica.dropUnacknowledgedBytes(noteFiles);
+    }
     Disks.deleteDirectory(fault.cluster.getSyncedLengthDirectory());
   }
 
@@ -41,7 +47,11 @@ final class PowerLoss {
     } else {
       fault.killAllNodes();
     }
-    List<Node> holders = drawHoldersOfWeakestBlock(fault);
+    List<Node> segmentHolders = findHoldersOfWeakestSegment(fault);
+    List<Node> holders =
+        !segmentHolders.isEmpty() && fault.random.nextBoolean()
+            ? segmentHolders
+            : drawHoldersOfWeakestBlock(fault);
     List<Node> nodes = new ArrayList<>(fault.cluster.getNodes(Role.DATANODE));
     Collections.shuffle(nodes, fault.random);
     nodes.sort(
@@ -50,6 +60,21 @@ final class PowerLoss {
     for (Node node : nodes.subList(0, REPLICA_COUNT - 1)) {
       fault.destroyDisk(node);
     }
+  }
+
+  /** Prefers a used segment with the fewest replicas, and then the newest. */
+  private static List<Node> findHoldersOfWeakestSegment(Injection fault) throws IOException {
+    ListMultimap<Long, Node> holdersByMarkerId =
+        MultimapBuilder.treeKeys(Comparator.<Long>reverseOrder()).arrayListValues().build();
+    for (SegmentReplicaFile replica :
+        SegmentReplicaFile.listReplicas(fault.cluster.getNodes(Role.DATANODE))) {
+      if (replica.findValidLength() > ReplicaFile.CHUNK_BYTES) {
+        holdersByMarkerId.put(replica.name().markerId(), replica.node());
+      }
+    }
+    return Multimaps.asMap(holdersByMarkerId).values().stream()
+        .min(Comparator.comparingInt(List::size))
+        .orElse(List.of());
   }
 
   /** Prefers a block that has replicas with an old generation stamp, and then an open one. */

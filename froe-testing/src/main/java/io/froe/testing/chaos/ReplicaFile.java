@@ -39,6 +39,11 @@ record ReplicaFile(Node node, String blockName, long generationStamp, Path check
     return replicas;
   }
 
+  static String readDataNodeUuid(Path currentDirectory) throws IOException {
+    return StorageInfo.readPropertiesFile(currentDirectory.resolve("VERSION").toFile())
+        .getProperty("datanodeUuid");
+  }
+
   boolean isOpen() {
     return isInDirectory(checksumFile, "rbw");
   }
@@ -57,9 +62,7 @@ record ReplicaFile(Node node, String blockName, long generationStamp, Path check
         new ExtendedBlockId(Block.getBlockId(blockName), poolDirectory.getFileName().toString());
     LengthRecordFile recordFile = new LengthRecordFile(poolDirectory.resolveSibling(".."), id);
     long recordedLength = recordFile.findRecord().map(LengthRecord::length).orElse(0L);
-    String dataNodeUuid =
-        StorageInfo.readPropertiesFile(poolDirectory.resolveSibling("VERSION").toFile())
-            .getProperty("datanodeUuid");
+    String dataNodeUuid = readDataNodeUuid(poolDirectory.resolveSibling("."));
     long length = recordedLength;
     for (Path file : noteFiles) {
       if (file.toString().contains(dataNodeUuid)

@@ -16,15 +16,17 @@ class ChaosIT {
   /** The cluster is small and the pause limit is that of P4, because a test asserts no speed. */
   @ParameterizedTest
   @CsvSource({
-    "25s, 1, 0, 'pause-server,kill-server-then-coordinator,pause-datanode'",
-    "1s, 3, 0, 'silence-host,corrupt-standby-disk,full-datanode-disk'",
-    "1s, 1, 1, kill-server"
+    "25s, 1, 0, 'pause-server,kill-server-then-coordinator,pause-datanode', false",
+    "1s, 3, 0, 'silence-host,corrupt-standby-disk,full-datanode-disk', false",
+    "1s, 1, 1, kill-server, false",
+    "1s, 2, 0, 'corrupt-replicas,destroy-two-log-replicas', true"
   })
   void shortRunKeepsAllPromises(
       String duration,
       int minFaultCount,
       String diskLossProbability,
       String faults,
+      boolean usesSegments,
       @TempDir Path directory)
       throws IOException {
     Path history = directory.resolve("history.tsv");
@@ -36,6 +38,7 @@ class ChaosIT {
                 "--history=" + history,
                 "--duration=" + duration,
                 "--min-faults=" + minFaultCount,
+                "--set=log.use-segments=" + usesSegments,
                 "--servers=3",
                 "--datanodes=4",
                 "--rate=50",

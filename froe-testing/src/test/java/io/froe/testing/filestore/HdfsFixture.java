@@ -18,12 +18,14 @@ import io.froe.log.seal.LogSealer;
 import io.froe.log.write.LogWriter;
 import io.froe.protocol.ReplicaId;
 import io.froe.protocol.SealedLog;
+import io.froe.runtime.ClusterVersion;
 import io.froe.runtime.Settings;
 import io.froe.runtime.SystemEnvironment;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.process.Polling;
 import io.froe.runtime.process.Signals;
 import io.froe.storage.filestore.DataNodeExtensionProtocol;
+import io.froe.testing.chaos.SegmentReplicaFile;
 import io.froe.testing.cluster.TestClusters;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -127,6 +129,14 @@ final class HdfsFixture implements AutoCloseable {
     return new LengthRecordFile(
         node.dataDirectory().resolve("blocks"),
         ExtendedBlockId.fromExtendedBlock(getLastBlock(path).getBlock()));
+  }
+
+  /** Returns the files of the segment at {@code path}, by the order of their nodes. */
+  List<SegmentReplicaFile> findSegmentReplicas(String path) throws IOException {
+    long markerId = inspector.getFileInfo(settings.get(HdfsSettings.ROOT) + path).getFileId();
+    return SegmentReplicaFile.listReplicas(cluster.getNodes(Role.DATANODE)).stream()
+        .filter(replica -> replica.name().markerId() == markerId)
+        .toList();
   }
 
   /** Sends the report of a reader that has seen a checksum error on {@code node}. */
@@ -308,6 +318,7 @@ final class HdfsFixture implements AutoCloseable {
         throws IOException {
       this.directory = directory;
       writerStore.createDirectories(directory);
+      writerEnvironment.getClusterVersion().acceptNumber(ClusterVersion.NEWEST);
       writer =
           LogWriter.create(
               writerEnvironment, writerStore, writerSettings, directory, failure -> {});

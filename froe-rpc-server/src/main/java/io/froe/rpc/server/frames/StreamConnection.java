@@ -8,7 +8,7 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 
 /** Frames on blocking streams. One read takes all small frames that have arrived. */
-final class StreamConnection implements AcceptedConnection {
+public final class StreamConnection implements AcceptedConnection {
   /** Also the room after a large frame, so that the small one behind it needs no read. */
   private static final int MIN_BUFFER_LENGTH = 16 << 10;
 
@@ -18,7 +18,7 @@ final class StreamConnection implements AcceptedConnection {
   private ByteBuffer received = ByteBuffer.allocate(MIN_BUFFER_LENGTH).limit(0);
   private ByteBuffer unsent = ByteBuffer.allocate(0);
 
-  StreamConnection(InputStream input, OutputStream output, Runnable closer) {
+  public StreamConnection(InputStream input, OutputStream output, Runnable closer) {
     this.input = input;
     this.output = output;
     this.closer = closer;
