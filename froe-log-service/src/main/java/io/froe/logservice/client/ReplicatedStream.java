@@ -45,7 +45,7 @@ final class ReplicatedStream {
       long ordinal, long endLength, long startNanos, long transferNanos, SyncListener listener) {}
 
   /** A sync that a quorum has flushed, and some remaining replica has not. */
-  private record LaggingSync(long ordinal, long endLength, long deadlineNanos) {}
+  private record LaggingSync(long ordinal, long endLength, long deadlineNanos, SyncListener listener) {}
 
   private final Environment environment;
   private final String path;
@@ -61,7 +61,7 @@ final class ReplicatedStream {
   private long sentLength;
   private long flushedLength;
   private long syncCount;
-  private @Nullable SyncListener catchUp;
+  private @Nullable Runnable catchUp;
   private @Nullable IOException failure;
 
   ReplicatedStream(Environment environment, String path, int acknowledgmentCount) {
@@ -129,7 +129,7 @@ final class ReplicatedStream {
         environment.schedule(
             timeout, () -> applyEvent(() -> dropReplicasBelow(catchUp == null ? 0 : syncCount)));
     result.thenRun(timer::cancel);
-    applyEvent(() -> catchUp = unused -> result.complete(null));
+    applyEvent(() -> catchUp = () -> result.complete(null));
     return result;
   }
 
@@ -154,7 +154,7 @@ final class ReplicatedStream {
 
   /** Runs {@code event} under the lock, and then completes the results that it has decided. */
   private void applyEvent(Runnable event) {
-    List<SyncListener> successes = new ArrayList<>();
+    List<Runnable> successes = new ArrayList<>();
     List<Sync> failedSyncs = List.of();
     IOException cause;
     synchronized (this) {
@@ -166,20 +166,20 @@ final class ReplicatedStream {
         outstandingSyncs.clear();
       }
     }
-    successes.forEach(listener -> listener.handleOutcome(null));
+    successes.forEach(Runnable::run);
     failedSyncs.forEach(sync -> sync.listener.handleOutcome(cause));
   }
 
-  private void removeFlushedSyncs(List<SyncListener> successes) {
+  private void removeFlushedSyncs(List<Runnable> successes) {
     while (!outstandingSyncs.isEmpty()
         && countFlushes(outstandingSyncs.getFirst().ordinal) >= acknowledgmentCount) {
       Sync sync = outstandingSyncs.removeFirst();
       long nowNanos = environment.getMonotonicNanos();
       long lagNanos =
           Math.max(ReplicaClient.TIMEOUT.toNanos(), LAG_FACTOR * (nowNanos - sync.startNanos));
-      laggingSyncs.add(new LaggingSync(sync.ordinal, sync.endLength, nowNanos + lagNanos));
+      laggingSyncs.add(new LaggingSync(sync.ordinal, sync.endLength, nowNanos + lagNanos, sync.listener));
       flushedLength = sync.endLength;
-      successes.add(sync.listener);
+      successes.add(() -> sync.listener.handleOutcome(null));
     }
     for (LaggingSync sync = laggingSyncs.peek(); sync != null; sync = laggingSyncs.peek()) {
       if (flushedLength - sync.endLength > MAX_LAG_BYTES) {
@@ -188,7 +188,7 @@ final class ReplicatedStream {
       if (countFlushes(sync.ordinal) < replicas.size()) {
         return;
       }
-      laggingSyncs.removeFirst();
+      successes.add(laggingSyncs.removeFirst().listener::handleLastReplica);
     }
     if (catchUp != null) {
       successes.add(catchUp);

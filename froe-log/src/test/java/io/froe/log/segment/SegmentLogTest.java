@@ -1,5 +1,6 @@
 package io.froe.log.segment;
 
+import io.froe.protocol.Latency;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -43,7 +44,18 @@ class SegmentLogTest {
     log.assertRecovered(log.crashAndSeal());
   }
 
-  @Test
+  @Test void reportsTheSlowestReplicaAsEvidenceOfHealth() throws IOException {
+startLog().get(0).setDiskDelay(ofMillis(100));
+log.writer.getSyncRecorder().takeEvidence();
+
+assertThat(log.measureWrite()).isLessThan(ofMillis(5));
+log.simulation.runFor(ofMillis(200));
+
+Latency syncs = log.writer.getSyncRecorder().takeEvidence().get(0).getSyncs();
+assertThat(syncs.getCompletedCount()).isOne();
+assertThat(syncs.getTotalMicros()).isBetween(100_000L, 105_000L); }
+
+@Test
   void dropsAReplicaThatLagsByMegabytesBeforeItsTimeout() throws IOException {
     log.setValue(LogSettings.CODEC, "none");
     startLog().get(0).setDiskStalled(true);

@@ -11,6 +11,9 @@ public interface PipelinedFile extends WritableFile {
   /** Receives the outcome of a sync. It must not block. */
   interface SyncListener {
     void handleOutcome(@Nullable IOException failure);
+
+/** Reports, for a successful sync, that its slowest replica has flushed it or was left behind. */
+default void handleLastReplica() {}
   }
 
   /**
