@@ -75,7 +75,7 @@ final class LogFileScan implements FileScan {
                 sealedPaths.contains(count.path())
                     || MirrorDirectory.isMirrorFile(count.path())
                     || catalogFiles.isSnapshot(count.path())
-                    || isInUnsealedLog(count.path(), firstNumbersByDirectory))
+                    || isInUnsealedLog(count, firstNumbersByDirectory))
         .toList();
   }
 
@@ -99,10 +99,11 @@ final class LogFileScan implements FileScan {
         .orElse(extentPath);
   }
 
-  private boolean isInUnsealedLog(String path, Map<String, Long> firstNumbersByDirectory) {
+  private boolean isInUnsealedLog(ReplicaCount count, Map<String, Long> firstNumbersByDirectory) {
+    String path = count.path();
     String directory = getParent(path);
     Long firstNumber = firstNumbersByDirectory.get(directory);
-    if (firstNumber == null || copiedPaths.contains(path)) {
+    if (firstNumber == null || (copiedPaths.contains(path) && !count.isClosed())) {
       return false;
     }
     String sourcePath = PrefixCopy.parsePath(path).map(PrefixCopy::sourcePath).orElse(path);

@@ -30,6 +30,7 @@ import org.apache.hadoop.hdfs.server.datanode.DataNode;
 import org.apache.hadoop.hdfs.server.datanode.fsdataset.FsDatasetSpi.FsVolumeReferences;
 import org.apache.hadoop.hdfs.server.datanode.fsdataset.FsVolumeSpi;
 import org.apache.hadoop.security.UserGroupInformation;
+import org.apache.hadoop.util.functional.CallableRaisingIOE;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -127,17 +128,16 @@ public final class DataNodeServiceHost implements ServiceHost {
   @Override
   public boolean isMarkerDeleted(long markerId) throws IOException {
     String path = "/.reserved/.inodes/" + markerId;
-    if (client.exists(path)
+    if (isFound(() -> client.exists(path))
         || Arrays.stream(client.datanodeReport(DatanodeReportType.LIVE))
             .noneMatch(node -> node.getDatanodeUuid().equals(getNodeId()))) {
       return false;
     }
-    try {
-      client.setTimes(path, System.currentTimeMillis(), /* atime= */ -1);
-      return false;
-    } catch (FileNotFoundException e) {
-      return true;
-    }
+    return !isFound(
+        () -> {
+          client.setTimes(path, System.currentTimeMillis(), /* atime= */ -1);
+          return true;
+        });
   }
 
   @Override
@@ -157,5 +157,14 @@ public final class DataNodeServiceHost implements ServiceHost {
 
   private static String getNoteName(long segmentId) {
     return "segment_" + Long.toHexString(segmentId);
+  }
+
+  /** For the path of a missing inode, even a query throws. */
+  private static boolean isFound(CallableRaisingIOE<Boolean> call) throws IOException {
+    try {
+      return call.apply();
+    } catch (FileNotFoundException e) {
+      return false;
+    }
   }
 }

@@ -3,6 +3,7 @@ package io.froe.hdfs.datanode;
 import io.froe.logservice.replica.LocalSegmentDisk;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.hadoop.hdfs.server.datanode.DataNodeFaultInjector;
 import org.apache.hadoop.hdfs.server.datanode.fsdataset.FsVolumeSpi;
@@ -36,7 +37,10 @@ final class VolumeSegmentDisk extends LocalSegmentDisk {
       throws
           IOException { // This throws for a volume that the DataNode has removed after its failure.
     volume.obtainReference().close();
-    return volume.getAvailable() - marginBytes;
+    // After an unmount, the directory may exist on another disk.
+    return Files.isDirectory(Path.of(volume.getBaseURI()).resolve("current"))
+        ? volume.getAvailable() - marginBytes
+        : 0;
   }
 
   @Override

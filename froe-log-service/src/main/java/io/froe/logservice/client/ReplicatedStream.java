@@ -45,7 +45,8 @@ final class ReplicatedStream {
       long ordinal, long endLength, long startNanos, long transferNanos, SyncListener listener) {}
 
   /** A sync that a quorum has flushed, and some remaining replica has not. */
-  private record LaggingSync(long ordinal, long endLength, long deadlineNanos, SyncListener listener) {}
+  private record LaggingSync(
+      long ordinal, long endLength, long deadlineNanos, SyncListener listener) {}
 
   private final Environment environment;
   private final String path;
@@ -177,7 +178,8 @@ final class ReplicatedStream {
       long nowNanos = environment.getMonotonicNanos();
       long lagNanos =
           Math.max(ReplicaClient.TIMEOUT.toNanos(), LAG_FACTOR * (nowNanos - sync.startNanos));
-      laggingSyncs.add(new LaggingSync(sync.ordinal, sync.endLength, nowNanos + lagNanos, sync.listener));
+      laggingSyncs.add(
+          new LaggingSync(sync.ordinal, sync.endLength, nowNanos + lagNanos, sync.listener));
       flushedLength = sync.endLength;
       successes.add(() -> sync.listener.handleOutcome(null));
     }

@@ -70,6 +70,11 @@ final class SegmentScan {
         logger.debug("replica={} is not usable: {}", entry.getKey(), e.toString());
       }
     }
-    return usableCount;
+    // The seal of an open segment needs its spare replicas too.
+    int spareCount =
+        segment.isClosed()
+            ? 0
+            : segment.replicas().size() - segment.descriptor().getAcknowledgmentCount();
+    return Math.max(0, usableCount - spareCount);
   }
 }

@@ -93,8 +93,8 @@ final class LogFileChain {
   // Set until a standby file has been checked against a change of `unhealthyNodes`.
   private boolean mayReplaceStandby;
   private boolean isReplacingStandby;
-  // The file to which a task is writing the batches of a sync.
-  private @Nullable LogFile busyFile;
+  // The pipelined sync whose batches a task is still writing.
+  private long unwrittenOrdinal = -1;
   private boolean isWatchdogScheduled;
   private boolean isClosed;
 
@@ -174,7 +174,7 @@ final class LogFileChain {
     return finishedSyncs.isEmpty()
         && (last == null
             || (last.file().isPipelined()
-                && !last.file().equals(busyFile)
+                && last.ordinal() != unwrittenOrdinal
                 && outstandingSyncs.size() < MAX_OUTSTANDING_SYNC_COUNT
                 && queue.getEndPosition() > last.endPosition()
                 && !isSwitchDue(isRollRequested)));
@@ -186,7 +186,8 @@ final class LogFileChain {
    * @return false if it has to wait for a file
    */
   boolean startSync(AppendQueue queue, boolean isRollRequested) {
-    if (standby != null && isSwitchDue(isRollRequested)) {
+    // A switch can become due at any instant, because the loss of a replica takes no lock.
+    if (standby != null && outstandingSyncs.isEmpty() && isSwitchDue(isRollRequested)) {
       if (current != null) {
         environment.reachProbe("wal.roll");
         supplier.retireFile(current, /* isIntact= */ true);
@@ -317,11 +318,11 @@ final class LogFileChain {
     if (file.isPipelined() && endPosition - startPosition <= MAX_INLINE_SYNC_BYTES) {
       runSync(sync, link, batches, Runnable::run);
     } else if (file.isPipelined()) {
-      busyFile = file;
+      unwrittenOrdinal = sync.ordinal();
       syncExecutor.execute(
           () -> {
             runSync(sync, link, batches, syncExecutor);
-            releaseFile(file);
+            markWritten(sync);
           });
     } else {
       syncExecutor.execute(() -> runSync(sync, link, batches, Runnable::run));
@@ -365,10 +366,10 @@ final class LogFileChain {
     }
   }
 
-  private void releaseFile(LogFile file) {
+  private void markWritten(Sync sync) {
     synchronized (lock) {
-      if (file.equals(busyFile)) {
-        busyFile = null;
+      if (unwrittenOrdinal == sync.ordinal()) {
+        unwrittenOrdinal = -1;
       }
     }
     onChange.run();

@@ -181,11 +181,24 @@ public final class SyncRecorder {
     public void startSync(SyncListener listener) throws IOException {
       ObservedSync sync = observeSync();
       try {
-        // The quorum hides a slow node from the writer, and must not hide it from the view of health.
-pipelinedFile.startSync(new SyncListener() {
-@Override public void handleOutcome(@Nullable IOException failure) { if (failure != null) { finishSync(sync, failure); } listener.handleOutcome(failure); }
+        // The quorum hides a slow node from the writer, and must not hide it from the view of
+        // health.
+        pipelinedFile.startSync(
+            new SyncListener() {
+              @Override
+              public void handleOutcome(@Nullable IOException failure) {
+                if (failure != null) {
+                  finishSync(sync, failure);
+                }
+                listener.handleOutcome(failure);
+              }
 
-@Override public void handleLastReplica() { finishSync(sync, /* failure= */ null); listener.handleLastReplica(); } });
+              @Override
+              public void handleLastReplica() {
+                finishSync(sync, /* failure= */ null);
+                listener.handleLastReplica();
+              }
+            });
       } catch (IOException e) {
         finishSync(sync, e);
         throw e;

@@ -1,6 +1,5 @@
 package io.froe.log.segment;
 
-import io.froe.protocol.Latency;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.froe.log.LogFixture;
 import io.froe.log.LogKind;
 import io.froe.log.LogSettings;
+import io.froe.protocol.Latency;
 import io.froe.protocol.SealedLog;
 import io.froe.runtime.ClusterVersion;
 import io.froe.simulation.FileOperation;
@@ -44,18 +44,20 @@ class SegmentLogTest {
     log.assertRecovered(log.crashAndSeal());
   }
 
-  @Test void reportsTheSlowestReplicaAsEvidenceOfHealth() throws IOException {
-startLog().get(0).setDiskDelay(ofMillis(100));
-log.writer.getSyncRecorder().takeEvidence();
+  @Test
+  void reportsTheSlowestReplicaAsEvidenceOfHealth() throws IOException {
+    startLog().get(0).setDiskDelay(ofMillis(100));
+    log.writer.getSyncRecorder().takeEvidence();
 
-assertThat(log.measureWrite()).isLessThan(ofMillis(5));
-log.simulation.runFor(ofMillis(200));
+    assertThat(log.measureWrite()).isLessThan(ofMillis(5));
+    log.simulation.runFor(ofMillis(200));
 
-Latency syncs = log.writer.getSyncRecorder().takeEvidence().get(0).getSyncs();
-assertThat(syncs.getCompletedCount()).isOne();
-assertThat(syncs.getTotalMicros()).isBetween(100_000L, 105_000L); }
+    Latency syncs = log.writer.getSyncRecorder().takeEvidence().get(0).getSyncs();
+    assertThat(syncs.getCompletedCount()).isOne();
+    assertThat(syncs.getTotalMicros()).isBetween(100_000L, 105_000L);
+  }
 
-@Test
+  @Test
   void dropsAReplicaThatLagsByMegabytesBeforeItsTimeout() throws IOException {
     log.setValue(LogSettings.CODEC, "none");
     startLog().get(0).setDiskStalled(true);

@@ -197,9 +197,10 @@ class SegmentReplicaTest {
     store.delete("/log");
     simulation.runFor(ofSeconds(5));
 
-    node.restart(); simulation.runFor(ofSeconds(1));
+    node.restart();
+    simulation.runFor(ofSeconds(1));
 
-assertThat(getFileName()).endsWith(".free");
+    assertThat(getFileName()).endsWith(".free");
   }
 
   /** A tool that copies files without their attributes leaves such a marker. */

@@ -12,8 +12,10 @@ public interface PipelinedFile extends WritableFile {
   interface SyncListener {
     void handleOutcome(@Nullable IOException failure);
 
-/** Reports, for a successful sync, that its slowest replica has flushed it or was left behind. */
-default void handleLastReplica() {}
+    /**
+     * Reports, for a successful sync, that its slowest replica has flushed it or was left behind.
+     */
+    default void handleLastReplica() {}
   }
 
   /**

@@ -108,6 +108,21 @@ final class ReplicaMonitorTest {
   }
 
   @Test
+  void replacesClosedSegmentsWhileAllDisksAreEmptiedInTurn() throws IOException {
+    startCluster(builder.putSetting("log.use-segments", "true"));
+
+    for (StorageNode node : cluster.getHdfs().getNodes()) {
+      node.destroyDisk();
+      node.restart();
+      awaitReplicas();
+    }
+
+    assertThat(cluster.getSimulation().getProbeCount("wal.segment-replaced")).isPositive();
+    assertThat(cluster.getSimulation().getProbeCount("durability.flush-requested")).isZero();
+    table.verifyRowsAcrossPowerLoss();
+  }
+
+  @Test
   void flushesAServerWhoseLogFileHasLostAllReplicas() throws IOException {
     startCluster(builder);
     destroyAllReplicas(findOwnersFirstLogFile());
