@@ -110,6 +110,15 @@ public final class SimulatedHdfs {
         .toList();
   }
 
+  /** Returns false also if the file is missing. */
+  public boolean isSegment(String path) {
+    try {
+      return findSegment(path) != null;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
   /** Returns the nodes that hold a replica of the file, whether or not they run. */
   public List<StorageNode> getReplicaNodes(String path) throws IOException {
     SimulatedSegment segment = findSegment(path);

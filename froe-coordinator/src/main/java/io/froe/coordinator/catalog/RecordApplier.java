@@ -46,7 +46,10 @@ final class RecordApplier {
     switch (record.getChangeCase()) {
       case TERM_STARTED -> catalog.term = record.getTermStarted().getTerm();
       case BARRIER -> {}
-      case VERSION_FINALIZED -> catalog.finalizedVersion = record.getVersionFinalized();
+      case VERSION_FINALIZED -> {
+        catalog.finalizedVersion = record.getVersionFinalized();
+        addRoutingChange(Kind.CLUSTER_VERSION, catalog.finalizedVersion);
+      }
       case TABLE_CREATED -> createTable(record.getTableCreated());
       case TABLE_CHANGED -> changeTable(record.getTableChanged());
       case TABLE_DELETED -> deleteTable(catalog.getTable(record.getTableDeleted()));

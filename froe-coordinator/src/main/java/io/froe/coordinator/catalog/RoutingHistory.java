@@ -22,7 +22,9 @@ public final class RoutingHistory {
   enum Kind {
     TABLE,
     SERVER,
-    RANGE
+    RANGE,
+    /** Changes no route, but a successor must likewise publish it only once it is mirrored. */
+    CLUSTER_VERSION
   }
 
   private record Subject(Kind kind, long id) {}
@@ -119,6 +121,7 @@ public final class RoutingHistory {
 
   private void addSubject(RoutingUpdate.Builder update, Subject subject) {
     switch (subject.kind) {
+      case CLUSTER_VERSION -> {}
       case TABLE -> {
         CatalogTable table = catalog.findTable(subject.id);
         if (table == null) {

@@ -3,6 +3,7 @@ package io.froe.daemon.lock;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import io.froe.runtime.ClusterVersion;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import io.froe.runtime.process.Polling;
@@ -23,6 +24,9 @@ import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import javax.security.auth.login.AppConfigurationEntry;
 import javax.security.auth.login.Configuration;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.CuratorFrameworkFactory;
+import org.apache.curator.retry.RetryNTimes;
 import org.apache.log4j.LogManager;
 import org.apache.log4j.SimpleLayout;
 import org.apache.log4j.WriterAppender;
@@ -132,6 +136,36 @@ class CuratorLockServiceTest {
 
     awaitLastValue(secondLeadership, true);
     awaitLastValue(firstLeadership, false);
+  }
+
+  @Test
+  void replacesALeaderOfThePreviousReleaseOnlyAfterFinalization() throws Exception {
+    List<Boolean> oldLeadership = new CopyOnWriteArrayList<>();
+    List<Boolean> newLeadership = new CopyOnWriteArrayList<>();
+    List<String> leaders = new CopyOnWriteArrayList<>();
+    try (ServerSocket leaderPort = Ports.bindPort("127.0.0.1", ports.getFirstPort() + 1);
+        CuratorFramework client =
+            CuratorFrameworkFactory.newClient(formatEndpoint(0), new RetryNTimes(3, 100))) {
+      String oldEndpoint = "127.0.0.1:" + leaderPort.getLocalPort();
+      connectService("30m").joinElection(oldEndpoint, oldLeadership::add);
+      awaitLastValue(oldLeadership, true);
+      client.start();
+      client
+          .setData()
+          .forPath(RuntimeSettings.ZOOKEEPER_ROOT.defaultValue() + "/election", new byte[0]);
+      ClusterVersion version = new ClusterVersion();
+      CuratorLockService standby = connectService("1m");
+      standby.setClusterVersion(version);
+      standby.joinElection(formatEndpoint(2), newLeadership::add);
+      standby.watchCoordinator(leaders::add);
+      awaitLastValue(leaders, oldEndpoint);
+      assertThat(newLeadership).isEmpty();
+
+      version.acceptNumber(ClusterVersion.NEWEST);
+
+      awaitLastValue(newLeadership, true);
+      awaitLastValue(oldLeadership, false);
+    }
   }
 
   @Test

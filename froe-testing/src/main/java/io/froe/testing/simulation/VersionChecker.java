@@ -50,6 +50,8 @@ final class VersionChecker {
             (process, operation, path) -> {
               if (operation == FileOperation.CLOSE) {
                 checker.checkFile(process, path);
+              } else if (operation == FileOperation.SYNC) {
+                checker.checkLogKind(process, path);
               }
               return null;
             });
@@ -101,6 +103,12 @@ final class VersionChecker {
             : ByteBuffer.wrap(bytes).getInt(Integer.BYTES);
     if (formatVersion > MAX_PREVIOUS_FORMAT_VERSION) {
       requireFinalization(writer, "stores file=" + path + " with formatVersion=" + formatVersion);
+    }
+  }
+
+  private void checkLogKind(SimulatedProcess writer, String path) {
+    if (!isFinalized && cluster.getHdfs().isSegment(path)) {
+      requireFinalization(writer, "stores segment=" + path);
     }
   }
 

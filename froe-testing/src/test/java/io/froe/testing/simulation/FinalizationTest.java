@@ -117,6 +117,21 @@ final class FinalizationTest {
   }
 
   @Test
+  void successorTellsNoServerBeforeTheMirrorHasTheVersion() {
+    cluster.getSimulation().runFor(Duration.ofSeconds(2));
+    Cancellable stall = cluster.stallMirror();
+    var unused = startFinalization();
+    cluster.runUntilProbe("version.recorded");
+    cluster.awaitActiveCoordinator().crash();
+    cluster.awaitActiveCoordinator();
+    cluster.getSimulation().runFor(Duration.ofSeconds(3));
+
+    assertThat(listFinalizedNodes()).doesNotContainAnyElementsOf(cluster.getServerNames());
+    stall.cancel();
+    cluster.runUntil(() -> listFinalizedNodes().containsAll(cluster.getServerNames()));
+  }
+
+  @Test
   void oldServerBlocksUntilItIsDead() throws IOException {
     long incarnation = allocateOldIncarnation();
     assertThat(registerOldServer(incarnation).getIsFenced()).isFalse();
