@@ -7,10 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.bigtable.admin.v2.ColumnFamily;
 import com.google.bigtable.admin.v2.CreateTableRequest;
 import com.google.bigtable.v2.MutateRowRequest;
+import io.froe.cli.admin.AdminClient;
+import io.froe.cli.admin.VersionClient;
 import io.froe.cli.cluster.ClusterSpec;
 import io.froe.cli.cluster.LocalCluster;
 import io.froe.client.FroeClient;
+import io.froe.daemon.config.Role;
 import io.froe.hdfs.client.HdfsFileStore;
+import io.froe.protocol.version.ProtocolVersion;
+import io.froe.runtime.process.Polling;
 import io.froe.runtime.process.PortRange;
 import io.froe.testing.cluster.TestClusters;
 import java.io.IOException;
@@ -60,6 +65,7 @@ final class KerberosProgram {
       checks.checkHttpPorts();
       checks.checkZooKeeperPorts();
       checks.checkFence(store);
+      checkVersions(cluster);
       try (DFSClient hdfs = checks.createHdfsClient()) {
         assertThat(hdfs.listPaths("/froe", HdfsFileStatus.EMPTY_NAME).getPartialListing())
             .extracting(status -> status.getPermission().toString())
@@ -72,6 +78,23 @@ final class KerberosProgram {
       cluster.deleteCluster();
     }
     System.out.println("passed");
+  }
+
+  private static void checkVersions(LocalCluster cluster) throws IOException {
+    try (AdminClient admin =
+        AdminClient.create(cluster.getServerEndpoints(), cluster.getSettings())) {
+      VersionClient versions = new VersionClient(admin, AdminClient.DEFAULT_TIMEOUT);
+      int expectedCount = cluster.getNodes().size() - cluster.getNodes(Role.ZOOKEEPER).size();
+      Polling.waitUntil(
+          "every member has stated its versions",
+          LocalCluster.START_TIMEOUT,
+          () ->
+              versions.fetchVersions().getMembersList().stream()
+                      .filter(
+                          member -> member.getSupportedVersions().equals(ProtocolVersion.SUPPORTED))
+                      .count()
+                  == expectedCount);
+    }
   }
 
   private static void checkRecovery(LocalCluster cluster) throws IOException {
