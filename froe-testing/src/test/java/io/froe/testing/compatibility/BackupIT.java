@@ -158,6 +158,10 @@ final class BackupIT {
     assertThat(runCommand(0, "read versioned")).contains("second").doesNotContain("first");
     assertThat(runCommand(0, "family list expiring")).contains("age > 1h", "versions > 1");
     runCommand(0, "backup delete rules --yes");
+    for (String table : List.of("latest", "versioned", "expiring")) {
+      runCommand(0, "table delete " + table + " --yes");
+      runCommand(0, "table purge " + table + " --yes");
+    }
   }
 
   @ParameterizedTest
