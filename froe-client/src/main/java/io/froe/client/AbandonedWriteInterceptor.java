@@ -2,8 +2,6 @@ package io.froe.client;
 
 import com.google.common.util.concurrent.MoreExecutors;
 import io.froe.transport.CallerLease;
-import io.froe.transport.ChangeOutcomes;
-import io.froe.transport.Refusals;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
@@ -13,8 +11,10 @@ import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import java.net.ConnectException;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -29,7 +29,10 @@ import java.util.function.Function;
  */
 final class AbandonedWriteInterceptor implements ClientInterceptor {
   /** The margin covers the lease of a connection with a round trip of up to 100 ms. */
-  private static final Duration EXPIRY_DELAY = CallerLease.DURATION.plusMillis(250);
+  private static final Duration EXPIRY_DELAY = Duration.ofMillis(CallerLease.DURATION_MILLIS + 250);
+
+  private static final Set<String> WRITE_METHODS =
+      Set.of("MutateRow", "MutateRows", "CheckAndMutateRow", "ReadModifyWriteRow", "DropRowRange");
 
   private final Function<Duration, CompletableFuture<Void>> delayFactory;
 
@@ -56,13 +59,13 @@ final class AbandonedWriteInterceptor implements ClientInterceptor {
   private static boolean isUnanswered(Status status, Metadata trailers) {
     return switch (status.getCode()) {
       case CANCELLED, DEADLINE_EXCEEDED, UNAVAILABLE, INTERNAL, UNKNOWN ->
-          trailers.keys().isEmpty() && !Refusals.isConnectFailure(status.asException());
+          trailers.keys().isEmpty() && !(status.getCause() instanceof ConnectException);
       default -> false;
     };
   }
 
   private final class OrderedCall<Q, R> extends SimpleForwardingClientCall<Q, R> {
-    private final MethodDescriptor<Q, R> method;
+    private final boolean isWrite;
     private final Executor listenerExecutor;
     private final CompletableFuture<Void> streamEnd = new CompletableFuture<>();
     private final CompletableFuture<Void> expiry = new CompletableFuture<>();
@@ -76,7 +79,7 @@ final class AbandonedWriteInterceptor implements ClientInterceptor {
 
     OrderedCall(ClientCall<Q, R> call, MethodDescriptor<Q, R> method, CallOptions options) {
       super(call);
-      this.method = method;
+      isWrite = WRITE_METHODS.contains(method.getBareMethodName());
       listenerExecutor = Objects.requireNonNullElse(options.getExecutor(), Runnable::run);
     }
 
@@ -92,9 +95,7 @@ final class AbandonedWriteInterceptor implements ClientInterceptor {
                     expiry.complete(null);
                     super.onClose(status, trailers);
                   };
-              if (isHalfClosed
-                  && isUnanswered(status, trailers)
-                  && ChangeOutcomes.changesRows(method)) {
+              if (isHalfClosed && isUnanswered(status, trailers) && isWrite) {
                 delayFactory.apply(EXPIRY_DELAY).thenRunAsync(delivery, listenerExecutor);
               } else {
                 delivery.run();
@@ -108,7 +109,7 @@ final class AbandonedWriteInterceptor implements ClientInterceptor {
     /** A server executes a request only after this. */
     @Override
     public void halfClose() {
-      (ChangeOutcomes.isChange(method) ? cancellationsSent : cancelledWritesExpired)
+      (isWrite ? cancellationsSent : cancelledWritesExpired)
           .thenRunAsync(
               () -> {
                 if (!isCancelled) {
@@ -121,7 +122,7 @@ final class AbandonedWriteInterceptor implements ClientInterceptor {
 
     @Override
     public void cancel(String message, Throwable cause) {
-      if (isStarted && ChangeOutcomes.isChange(method)) {
+      if (isStarted && isWrite) {
         addCancelledCall(this);
       }
       callExecutor.execute(

@@ -18,9 +18,9 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class CallerLease {
   /** Shorter than the time after which deploy/haproxy.cfg leaves a silent server. */
-  public static final Duration DURATION = Duration.ofMillis(750);
+  public static final int DURATION_MILLIS = 750;
 
-  private static final long DURATION_NANOS = DURATION.toNanos();
+  private static final long DURATION_NANOS = Duration.ofMillis(DURATION_MILLIS).toNanos();
   private static final long INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
   private static final int MAX_PENDING_CONFIRMATIONS = 16;
 

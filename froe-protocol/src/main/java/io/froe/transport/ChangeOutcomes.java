@@ -40,18 +40,13 @@ public final class ChangeOutcomes {
 
   /** Returns whether {@code method} changes rows, tables or the cluster. */
   public static boolean isChange(MethodDescriptor<?, ?> method) {
-    return changesRows(method) || isAdministrativeChange(method);
-  }
-
-  public static boolean changesRows(MethodDescriptor<?, ?> method) {
     return switch (method.getFullMethodName()) {
       case "google.bigtable.v2.Bigtable/MutateRow",
           "google.bigtable.v2.Bigtable/MutateRows",
           "google.bigtable.v2.Bigtable/CheckAndMutateRow",
-          "google.bigtable.v2.Bigtable/ReadModifyWriteRow",
-          "google.bigtable.admin.v2.BigtableTableAdmin/DropRowRange" ->
+          "google.bigtable.v2.Bigtable/ReadModifyWriteRow" ->
           true;
-      default -> false;
+      default -> isAdministrativeChange(method);
     };
   }
 

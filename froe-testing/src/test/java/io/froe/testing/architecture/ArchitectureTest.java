@@ -100,6 +100,18 @@ class ArchitectureTest {
         .check(CLASSES);
   }
 
+  /** Programs add only the jar of froe-client to the class path of Google's client. */
+  @Test
+  void interceptorsNeedNoOtherModule() {
+    noClasses()
+        .that()
+        .haveNameMatching("io\\.froe\\.client\\.\\w+Interceptor.*")
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching("io\\.froe\\.(?!client\\.\\w+Interceptor).*")
+        .check(CLASSES);
+  }
+
   @Test
   void packagesHaveNoCycles() {
     slices().matching("io.froe.(**)").should().beFreeOfCycles().check(CLASSES);

@@ -14,6 +14,7 @@ import com.google.bigtable.v2.CheckAndMutateRowRequest;
 import com.google.bigtable.v2.MutateRowRequest;
 import com.google.bigtable.v2.Mutation;
 import com.google.bigtable.v2.ReadModifyWriteRowRequest;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.froe.client.FroeClient;
 import io.froe.simulation.LinkQuality;
@@ -25,6 +26,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -110,6 +112,42 @@ final class BusyRowTest {
       }
     }
     assertThat(followingWriteCount).as("abandoned writes that were applied").isPositive();
+  }
+
+  /** Each round abandons writes at random points, among delays, moves and commuting writes. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void keepsEachWriteOfABusyRowThatFollowsAbandonedOnes(long seed) throws IOException {
+    Random random = new Random(seed);
+    List<CompletableFuture<?>> additions = new ArrayList<>();
+    for (int round = 0; round < 60; round++) {
+      String forwarder = "server-" + random.nextInt(2);
+      List<CompletableFuture<?>> abandonedWrites = new ArrayList<>();
+      network.setLinkQuality(
+          forwarder, LinkQuality.createDelayed(Duration.ofMillis(random.nextInt(60))));
+      for (WriteKind kind : List.of(WriteKind.PUT, WriteKind.DELETE_COLUMN, WriteKind.PUT)) {
+        abandonedWrites.add(startWrite(forwarder, ROW, kind, "abandoned"));
+        additions.add(client.mutateRow(createRequest(ROW, createAdd(1))));
+        simulation.runFor(Duration.ofNanos(random.nextInt(20_000_000)));
+      }
+      network.healAllLinks();
+      network.blockLink(CLIENT_HOST, forwarder);
+      abandonedWrites.forEach(write -> write.cancel(false));
+
+      simulation.await(startWrite("server-2", ROW, WriteKind.PUT, "round" + round));
+      simulation.runFor(Duration.ofMillis(100));
+      network.healAllLinks();
+      if (random.nextInt(6) == 0) {
+        table.moveRange(ROW, "server-" + random.nextInt(3));
+      }
+
+      awaitAll(additions);
+      assertThat(readValues(ROW))
+          .containsExactly(
+              ByteString.copyFromUtf8("round" + round),
+              ByteString.copyFrom(Longs.toByteArray(additions.size())));
+    }
+    assertThat(countDeferrals()).isPositive();
   }
 
   @Test

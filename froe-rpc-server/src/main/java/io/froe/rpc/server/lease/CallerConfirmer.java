@@ -116,7 +116,7 @@ public final class CallerConfirmer implements ServerInterceptor {
     if (ChangeOutcomes.isAdministrativeChange(method)) {
       return Policy.NEW_PING;
     }
-    return ChangeOutcomes.changesRows(method) ? Policy.VALID_LEASE : Policy.NONE;
+    return ChangeOutcomes.isChange(method) ? Policy.VALID_LEASE : Policy.NONE;
   }
 
   private static <Q, R> ServerCall<Q, R> sendHeadersEarly(ServerCall<Q, R> call) {
