@@ -14,4 +14,4 @@
 
 **Cost.** One field of `Heartbeat`.
 
-**Limit.** The fault [must affect most servers, and at least two](server-receives-no-assignments.md).
+**Limit.** The fault had to affect most servers, and at least two, until [a later fix](server-receives-no-assignments.md).

@@ -14,4 +14,8 @@ A change of a max-age rule, and a time-range delete under an intersection of age
 
 **Cost.** Reasoned: outages of the coordinators of over a minute add up, and expired data stays on disk that much longer. After each such outage, those rule changes and deletes need `admin accept-time`. One new field in the coordinator's message.
 
-**Open.** While most clocks are ahead, reads and conditional writes miss cells that have expired by them, and server timestamps are ahead. A compaction can make up to a minute of that error final. A restart with all clocks ahead by D gives every process the same inputs as a restart after an outage that was longer by D, where those answers are right. Only an operator's confirmation after every outage could separate the two. `returnsUnexpiredCellsAfterARestartWithAllClocksAhead` is expected to fail.
+**Second fix.** Reads still missed the cells that had expired by the wrong clocks. That was thought to be undetectable, but the proof covers only a jump during an outage, and the test that was expected to fail jumped 5 s before one. A running coordinator sees a jump against its monotonic clock. It now records one of over a minute in the catalog, from cluster version 5, and reads subtract it. The record never exceeds the retention lag, so a correction or `accept-time` ends it. `RetentionTimeTest.hidesNoCellAfterAJumpOfRunningClocksUntilItIsAccepted` tests it.
+
+The jump may be right, as after a suspension of all machines. Cells then stay readable that much longer, and the verdict says so. Ignoring it for timestamps too was rejected: after such a suspension, new cells would sort below older ones with the client's time. Refusing reads was rejected, because a few cells at their max-age would stop whole tables.
+
+**Limit.** A restart with all clocks ahead by D gives every process the same inputs as a restart after an outage that was longer by D, where hiding those cells is right. Only an operator's confirmation after every outage could separate the two. The [guarantees](../../docs/guarantees.md#input-that-equals-a-correct-one) state this, and `returnsUnexpiredCellsAfterAllClocksJumpDuringAnOutage` is expected to fail.

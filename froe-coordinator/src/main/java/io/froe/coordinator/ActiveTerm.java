@@ -150,6 +150,10 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, HealthMoni
     excludeStandbys.run();
     log.getLoop()
         .scheduleRepeatedly(settings.get(RuntimeSettings.HEARTBEAT_INTERVAL), excludeStandbys);
+    log.getLoop()
+        .scheduleRepeatedly(
+            settings.get(RuntimeSettings.HEARTBEAT_INTERVAL),
+            () -> deliveries.sendProbes(publisher));
     balancer.startRounds();
     collector.startScans();
     ReplicaMonitor replicas =

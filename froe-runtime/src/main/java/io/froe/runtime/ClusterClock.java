@@ -24,6 +24,9 @@ public final class ClusterClock {
   /** The last confirmed time minus the monotonic time. */
   private volatile @Nullable Long offsetMicros;
 
+  /** The same without an unaccepted jump of most clocks. */
+  private volatile @Nullable Long expiryOffsetMicros;
+
   private volatile boolean isUnconfirmed;
   private volatile RetentionClock retentionClock;
 
@@ -47,6 +50,24 @@ public final class ClusterClock {
     } else if (offsetMicros == null) {
       isUnconfirmed = true;
     }
+  }
+
+  /** Accepts the cluster's time less an unaccepted jump. Call it before {@link #setClusterTime}. */
+  public void setExpiryTime(long expiryMicros) {
+    expiryOffsetMicros = expiryMicros - environment.getMonotonicNanos() / 1000;
+  }
+
+  /** Returns the time by which max-age rules hide cells: {@link #getMicros}, less such a jump. */
+  public long getExpiryMicros() {
+    long nowMicros = getMicros();
+    Long offset = expiryOffsetMicros;
+    if (offset == null) {
+      return nowMicros;
+    }
+    long expiryMicros = environment.getMonotonicNanos() / 1000 + offset;
+    return nowMicros - expiryMicros > 2 * TOLERANCE_MICROS
+        ? Math.max(expiryMicros, getRetentionMicros())
+        : nowMicros;
   }
 
   /** Makes the time unconfirmed until {@link #setClusterTime} receives another. */

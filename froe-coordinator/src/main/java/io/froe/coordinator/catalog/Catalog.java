@@ -63,6 +63,7 @@ public final class Catalog {
   // 0 until the first finalization.
   int finalizedVersion;
   long retentionTimeMicros;
+  long clockJumpMicros;
   long routeBytes;
 
   public Catalog(CatalogSnapshot snapshot) {
@@ -76,6 +77,7 @@ public final class Catalog {
     expectedServerCount = header.getExpectedServerCount();
     finalizedVersion = header.getClusterVersion();
     retentionTimeMicros = header.getRetentionTimeMicros();
+    clockJumpMicros = header.getClockJumpMicros();
     header.getTableDeletionsList().forEach(tableDeletions::addDeletion);
     routingHistory = new RoutingHistory(this, header.getRoutingIndex());
     allocatedIncarnations.addAll(header.getAllocatedIncarnationsList());
@@ -113,6 +115,7 @@ public final class Catalog {
             .setExpectedServerCount(expectedServerCount)
             .setClusterVersion(finalizedVersion)
             .setRetentionTimeMicros(retentionTimeMicros)
+            .setClockJumpMicros(clockJumpMicros)
             .addAllTableDeletions(tableDeletions.listDeletions())
             .setRoutingIndex(routingHistory.getLastChangeIndex())
             .addAllAllocatedIncarnations(allocatedIncarnations)
@@ -163,6 +166,10 @@ public final class Catalog {
   /** Returns the last recorded retention time, or 0 before the first. */
   public long getRetentionTimeMicros() {
     return retentionTimeMicros;
+  }
+
+  public long getClockJumpMicros() {
+    return clockJumpMicros;
   }
 
   /** Returns the id that the next new range gets. */

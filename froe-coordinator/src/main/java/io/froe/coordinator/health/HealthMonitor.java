@@ -149,7 +149,7 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
     Duration timeout = context.settings.get(LivenessSettings.UNRESPONSIVE_TIMEOUT);
     return log.getStallDuration().compareTo(timeout) >= 0
         || view.isCoordinatorCutOff(context.lockView.get(), environment.getMonotonicNanos())
-        || view.isServerMajority(deliveries.countStalledServers(timeout));
+        || deliveries.isMajorityStalled(view.getServerCount(), timeout);
   }
 
   /** Returns the suspect and the evicted nodes of {@code role}. */
@@ -273,6 +273,7 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
     if (hasRoundEnded) {
       badRoundCounts.record(view.getMaxBadRoundCount());
       startTrialFile();
+      deliveries.findServerFaults(view.getServerCount()).forEach(view::recordDeliveryStall);
     }
     executeVerdicts();
   }

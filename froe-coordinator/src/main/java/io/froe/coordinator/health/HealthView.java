@@ -59,6 +59,7 @@ final class HealthView {
           Cause.HOST_SILENT, Cause.PARTITIONED, Cause.PACKET_LOSS, Cause.SLOW_RESPONSES);
 
   private final Duration defaultSessionTimeout;
+  private final Duration unresponsiveTimeout;
   private final LongPredicate ownsRanges;
   private final Map<Long, ObservedServer> serversByIncarnation = new TreeMap<>();
   private final Collection<ObservedServer> servers = serversByIncarnation.values();
@@ -85,6 +86,7 @@ final class HealthView {
   HealthView(Settings settings, LongPredicate ownsRanges, long now) {
     this.ownsRanges = ownsRanges;
     defaultSessionTimeout = settings.get(RuntimeSettings.LOCK_SESSION_TIMEOUT);
+    unresponsiveTimeout = settings.get(LivenessSettings.UNRESPONSIVE_TIMEOUT);
     silenceRules = new SilenceRules(settings, servers, now);
     roundStartNanos = now;
   }
@@ -126,6 +128,21 @@ final class HealthView {
     ObservedServer server = serversByIncarnation.get(incarnation);
     if (server != null) {
       fenceServer(server, new Finding(Cause.PROCESS_EXITED, "its process exited"));
+    }
+  }
+
+  /** Records that a server receives no messages of the coordinator, although the others do. */
+  void recordDeliveryStall(long incarnation, Duration duration) {
+    ObservedServer server = serversByIncarnation.get(incarnation);
+    if (server == null) {
+      return;
+    }
+    Finding finding =
+        new Finding(Cause.NO_HEARTBEATS, "it receives no messages of the coordinator");
+    if (isEvicted(server.id) && !ownsRanges.test(incarnation)) {
+      evictNode(server.id, finding);
+    } else if (duration.compareTo(unresponsiveTimeout) >= 0) {
+      fenceServer(server, finding);
     }
   }
 
@@ -199,8 +216,8 @@ final class HealthView {
     return needsTrialFile;
   }
 
-  boolean isServerMajority(long serverCount) {
-    return SilenceRules.isMajority(serverCount, servers.size());
+  int getServerCount() {
+    return servers.size();
   }
 
   boolean isCoordinatorCutOff(LockView locks, long now) {

@@ -107,9 +107,10 @@ public final class ClusterTime {
   }
 
   private boolean shouldReportLag() {
-    return getRetentionLag().compareTo(MAX_UNREPORTED_LAG) > 0
-        ? hasExpiringData()
-        : hasGcPolicy(GcPolicy::intersectsAgeAndRank);
+    boolean isSignificant =
+        getRetentionLag().compareTo(MAX_UNREPORTED_LAG) > 0
+            || log.getCatalog().getClockJumpMicros() > 0;
+    return isSignificant ? hasExpiringData() : hasGcPolicy(GcPolicy::intersectsAgeAndRank);
   }
 
   private boolean hasExpiringData() {
@@ -182,9 +183,8 @@ public final class ClusterTime {
     }
     long unconfirmedMicros =
         offsetMicros.isPresent() ? 0 : (environment.getMonotonicNanos() - startNanos) / 1000;
-    boolean isStep =
-        offsetMicros.isPresent()
-            && Math.abs(offset.getAsLong() - offsetMicros.getAsLong()) > MAX_CLOCK_STEP_MICROS;
+    long stepMicros = offset.getAsLong() - offsetMicros.orElse(offset.getAsLong());
+    boolean isStep = Math.abs(stepMicros) > MAX_CLOCK_STEP_MICROS;
     if (offsetMicros.isEmpty() || isStep) {
       offsetMicros = offset;
     }
@@ -205,9 +205,29 @@ public final class ClusterTime {
     if (retentionMicros - recordedMicros >= RECORD_INTERVAL_MICROS) {
       log.appendRecord(CatalogRecord.newBuilder().setRetentionTimeMicros(retentionMicros));
     }
+    boolean hasJumpChanged = updateJump(isStep && !hadRegression ? stepMicros : 0);
     boolean hasValidityChanged = hadRegression != hasRegression();
     hadRegression = hasRegression();
-    return isStep || hasValidityChanged;
+    return isStep || hasValidityChanged || hasJumpChanged;
+  }
+
+  /**
+   * Records the forward steps that the retention time does not follow, and returns whether their
+   * sum has changed. It ends with the lag, so also by {@link #acceptTime}.
+   */
+  private boolean updateJump(long stepMicros) {
+    long recordedMicros = log.getCatalog().getClockJumpMicros();
+    long jumpMicros =
+        Math.min(recordedMicros + stepMicros, getClusterMicros() - getRetentionMicros());
+    if (jumpMicros <= ClusterClock.MAX_RETENTION_LAG.toNanos() / 1000) {
+      jumpMicros = 0;
+    }
+    if (Math.abs(jumpMicros - recordedMicros) <= MAX_CLOCK_STEP_MICROS
+        || !environment.getClusterVersion().isFinalized()) {
+      return false;
+    }
+    log.appendRecord(CatalogRecord.newBuilder().setClockJumpMicros(jumpMicros));
+    return true;
   }
 
   private void checkConfirmed() {

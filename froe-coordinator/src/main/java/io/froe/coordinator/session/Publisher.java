@@ -213,12 +213,13 @@ public final class Publisher implements CatalogListener, SessionListener {
     if (queuedMessageCount-- == MAX_QUEUED_MESSAGE_COUNT) {
       log.openBatch();
     }
-    deliveries.recordSentMessage(session, message.getVersion().getIndex());
+    deliveries.recordSentMessage(session, message);
     session.stream.sendMessage(
         message
             .setClusterVersion(clusterVersion.getNumber())
             .setClusterTimeMicros(time.getClusterMicros())
             .setRetentionTimeMicros(time.getRetentionMicros())
+            .setClockJumpMicros(catalog.getClockJumpMicros())
             .setHasClockRegression(time.hasRegression())
             .build());
   }

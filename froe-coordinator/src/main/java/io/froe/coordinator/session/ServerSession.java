@@ -1,6 +1,7 @@
 package io.froe.coordinator.session;
 
 import io.froe.coordinator.catalog.CatalogServer;
+import io.froe.protocol.CatalogVersion;
 import io.froe.protocol.CoordinatorMessage;
 import io.froe.protocol.Heartbeat;
 import io.froe.protocol.VersionInterval;
@@ -15,6 +16,8 @@ public final class ServerSession {
   private final VersionInterval supportedVersions;
   private final long openedNanos;
   final SessionStream stream;
+  // That of the last message that the server received before this stream.
+  final CatalogVersion registeredVersion;
   // What the next message has to carry.
   final Set<Long> changedRangeIds = new LinkedHashSet<>();
   final List<Long> revokedEpochs = new ArrayList<>();
@@ -30,12 +33,13 @@ public final class ServerSession {
       CatalogServer server,
       VersionInterval supportedVersions,
       SessionStream stream,
-      long routingIndex,
+      CatalogVersion registeredVersion,
       long nowNanos) {
     this.server = server;
     this.supportedVersions = supportedVersions;
     this.stream = stream;
-    this.routingIndex = routingIndex;
+    this.registeredVersion = registeredVersion;
+    routingIndex = registeredVersion.getIndex();
     openedNanos = nowNanos;
     lastMessageNanos = nowNanos;
   }

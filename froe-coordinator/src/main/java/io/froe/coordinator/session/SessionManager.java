@@ -155,7 +155,7 @@ public final class SessionManager implements CatalogListener {
     }
     ServerSession session =
         new ServerSession(
-            server, supportedVersions, stream, version.getIndex(), environment.getMonotonicNanos());
+            server, supportedVersions, stream, version, environment.getMonotonicNanos());
     ServerSession previous = sessionsByIncarnation.put(incarnation, session);
     if (previous != null) {
       previous.stream.closeStream("a later stream of the server replaced this one");

@@ -21,7 +21,7 @@ final class SessionStream {
   private final Runnable onClosed;
   private final Queue<CoordinatorMessage> queue = new ArrayDeque<>();
   private long reservedBytes;
-  private boolean isAwaitingBudget;
+  private volatile boolean isAwaitingBudget;
   private boolean isClosed;
 
   /** Must be called while the call's service method runs. */
@@ -50,6 +50,11 @@ final class SessionStream {
   /** Ends the stream, and drops the messages that are still queued. May be repeated. */
   void closeStream(String reason) {
     sender.execute(() -> closeCall(reason));
+  }
+
+  /** Returns whether the next message waits for the large messages of other streams. */
+  boolean isAwaitingBudget() {
+    return isAwaitingBudget;
   }
 
   /** Lets the server's next message in. */

@@ -168,6 +168,11 @@ public final class RangeHosting implements RangeHost {
     if (message.getHasClockRegression()) {
       context.getClock().revokeConfirmation();
     } else {
+      if (message.getClusterTimeMicros() != 0) {
+        context
+            .getClock()
+            .setExpiryTime(message.getClusterTimeMicros() - message.getClockJumpMicros());
+      }
       context
           .getClock()
           .setClusterTime(message.getClusterTimeMicros(), message.getRetentionTimeMicros());

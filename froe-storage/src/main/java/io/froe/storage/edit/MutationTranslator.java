@@ -184,11 +184,10 @@ public final class MutationTranslator {
     long deleteMicros = clock.getRetentionMicros();
     if (family.gcPolicy().intersectsAgeAndRank()) {
       // The delete lowers the ranks of older versions, so it needs the time that reads use.
-      long nowMicros = clock.getMicros();
-      if (clock.exceedsRetentionLag(nowMicros)) {
+      if (clock.exceedsRetentionLag(clock.getMicros())) {
         edit.markDeleteTimeUnconfirmed();
       }
-      deleteMicros = nowMicros;
+      deleteMicros = clock.getExpiryMicros();
     }
     Bytes.putLong(value, Long.BYTES, deleteMicros);
     edit.setDeleteTime(deleteMicros);

@@ -73,7 +73,10 @@ final class StubSession {
 
   void sendHeartbeat(Heartbeat.Builder heartbeat) {
     if (call != null && isAccepted && !isMuted) {
-      heartbeat.setAppliedIndex(version.getIndex()).setWallMicros(environment.getWallMicros());
+      heartbeat
+          .setAppliedIndex(version.getIndex())
+          .setReceivedIndex(version.getIndex())
+          .setWallMicros(environment.getWallMicros());
       call.sendMessage(ServerMessage.newBuilder().setHeartbeat(heartbeat).build());
     }
   }

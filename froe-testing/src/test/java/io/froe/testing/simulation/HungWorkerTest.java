@@ -2,6 +2,7 @@ package io.froe.testing.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.froe.coordinator.health.LivenessSettings;
 import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -13,6 +14,8 @@ class HungWorkerTest extends StandbyTestBase {
         createBuilder()
             .putSetting("standby.group-size", "0")
             .putSetting("split.fetch-timeout", "40s"));
+    // No hung server is fenced within this period after its start.
+    simulation.runFor(cluster.getSettings().get(LivenessSettings.GRACE_PERIOD));
     table.putRows("row", 200);
     var unused =
         simulation.triggerOnProbe(
@@ -28,6 +31,6 @@ class HungWorkerTest extends StandbyTestBase {
 
     assertThat(countProbe("replay.fetch-failed")).isPositive();
     assertThat(Duration.ofNanos(simulation.getNowNanos() - startNanos))
-        .isLessThan(Duration.ofSeconds(10));
+        .isLessThan(Duration.ofSeconds(5));
   }
 }

@@ -71,6 +71,37 @@ final class RetentionTimeTest {
     assertThat(table.readPresence("server-1", "z")).contains(true);
   }
 
+  @ParameterizedTest
+  @CsvSource({"NONE,0", "NONE,5", "OWNER_CRASH,0", "TAKEOVER,0", "POWER_LOSS,0"})
+  void hidesNoCellAfterAJumpOfRunningClocksUntilItIsAccepted(Event event, int staggerSeconds)
+      throws IOException {
+    setClocks(JUMP, Duration.ofSeconds(staggerSeconds));
+    injectEvent(event);
+    cluster.startStoppedNodes();
+    cluster.getAdmin().awaitServing();
+    assertThat(table.readPresence("server-1", "a")).contains(true);
+
+    cluster
+        .getAdmin()
+        .call(
+            AdminServiceGrpc.getAcceptTimeMethod(),
+            AcceptTimeRequest.newBuilder().setIsConfirmed(true).build());
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(table.readPresence("server-1", "a")).contains(false);
+  }
+
+  @Test
+  void expiresCellsAtTheRightTimeDuringAJump() throws IOException {
+    assertThat(table.awaitCode(table.startRuleChange(Duration.ofSeconds(45)))).isEqualTo(Code.OK);
+    setClocks(JUMP, Duration.ZERO);
+    assertThat(table.readPresence("server-1", "a")).contains(true);
+
+    simulation.runFor(Duration.ofSeconds(32));
+
+    assertThat(table.readPresence("server-1", "a")).contains(false);
+  }
+
   @Test
   void discardsCellsAndChangesRulesOnceTheOperatorAcceptsTheTime() throws IOException {
     setClocks(JUMP, Duration.ZERO);

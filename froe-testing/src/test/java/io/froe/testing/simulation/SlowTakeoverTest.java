@@ -16,7 +16,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SlowTakeoverTest {
   @Test
@@ -193,9 +192,6 @@ class SlowTakeoverTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/server-receives-no-assignments.md",
-      withExceptions = AssertionError.class)
   void healsIfTheOnlySurvivorReceivesNoMessagesOfTheActiveCoordinator() throws IOException {
     try (SimulatedCluster cluster =
         SimulatedCluster.createBuilder(30).setServerCount(2).startCluster()) {
@@ -210,6 +206,60 @@ class SlowTakeoverTest {
       cluster.getSimulation().runFor(CheckReport.HEAL_LIMIT);
 
       assertThat(put).isCompleted();
+    }
+  }
+
+  @Test
+  void replacesTheOnlyServerThatReceivesNoMessages() throws IOException {
+    try (SimulatedCluster cluster = SimulatedCluster.createBuilder(31).startCluster()) {
+      SimulatedTable table = cluster.createTable();
+      table.putRows("row", 10);
+      String owner = table.findOwner("row");
+      dropSessionMessages(cluster, cluster.getCoordinatorNames(), List.of(owner));
+
+      cluster.awaitActiveCoordinator().crash();
+      cluster.getSimulation().runFor(Duration.ofSeconds(30));
+      assertThat(table.findOwner("row")).isNotEqualTo(owner);
+      cluster.getProcess(owner).crash();
+      cluster.startNode(owner);
+      cluster.getSimulation().runFor(Duration.ofSeconds(45));
+
+      table.verifyRows();
+      assertThat(cluster.getSimulation().getProbeCount("health.fence.no-heartbeats")).isOne();
+      assertThat(cluster.getSimulation().getProbeCount("health.readmit.none")).isZero();
+      assertThat(cluster.getSimulation().getProbeCount("coordinator.yielded")).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void yieldsIfMostServersHaveReceivedNothingInItsTerm(boolean restartsServers) throws IOException {
+    try (SimulatedCluster cluster = SimulatedCluster.createBuilder(32).startCluster()) {
+      SimulatedTable table = cluster.createTable();
+      String owner = table.findOwner("row");
+      SimulatedProcess first = cluster.awaitActiveCoordinator();
+      cluster.getSimulation().runFor(Duration.ofSeconds(2));
+      dropSessionMessages(
+          cluster,
+          cluster.getCoordinatorNames().stream()
+              .filter(name -> name.equals(first.getName()) == restartsServers)
+              .toList(),
+          cluster.getServerNames());
+
+      if (restartsServers) {
+        cluster.getServerNames().forEach(name -> cluster.getProcess(name).crash());
+        cluster.startStoppedNodes();
+      } else {
+        first.crash();
+        cluster.getProcess(owner).crash();
+        cluster.awaitActiveCoordinator();
+        cluster.startNode(first.getName());
+      }
+      CompletableFuture<Void> put = table.startPut("row", "value");
+      cluster.getSimulation().runFor(Duration.ofSeconds(40));
+
+      assertThat(put).isCompleted();
+      assertThat(cluster.getSimulation().getProbeCount("health.fence.no-heartbeats")).isZero();
     }
   }
 

@@ -197,6 +197,19 @@ final class UnconfirmedTimeTest {
   @ExpectedToFail(
       value = "journal/bugs/wrong-clocks-on-most-servers.md",
       withExceptions = AssertionError.class)
+  void returnsUnexpiredCellsAfterAllClocksJumpDuringAnOutage() throws IOException {
+    cluster.getSimulation().await(table.startCreation(Duration.ofHours(1), AgedTable.TIMEOUT));
+    runForSeconds(5);
+    checkState(table.writeCell(SERVER, "z", AgedTable.FAMILY) == Code.OK);
+
+    cluster.getNodeNames().forEach(name -> cluster.setClockOffset(name, Duration.ofHours(2)));
+    cluster.restartAfterPowerLoss();
+    runForSeconds(30);
+
+    assertThat(table.readPresence(SERVER, "z").orElseThrow()).isTrue();
+  }
+
+  @Test
   void returnsUnexpiredCellsAfterARestartWithAllClocksAhead() throws IOException {
     cluster.getSimulation().await(table.startCreation(Duration.ofHours(1), AgedTable.TIMEOUT));
     runForSeconds(5);

@@ -221,7 +221,7 @@ public final class RangeCore {
   public RowResolver createResolver(RangeView view, long counter, ReadHints hints)
       throws RangeUnavailableException {
     checkTime();
-    Retention retention = findRetention(context.getClock().getMicros());
+    Retention retention = findRetention(context.getClock().getExpiryMicros());
     if (retention == null) {
       throw new RangeUnavailableException(this, WriteOutcome.NOT_OWNED);
     }

@@ -123,7 +123,7 @@ public final class RetriedWrite implements ConditionalOperation<Boolean> {
     private final RowResolver resolver;
     private final ReadBudget budget;
     private final byte[] key = rowKey.toByteArray();
-    private final long nowMicros = context.getClock().getMicros();
+    private final long nowMicros = context.getClock().getExpiryMicros();
 
     /** The values that the write sets and does not delete, by family, qualifier and timestamp. */
     private final Table<String, ByteString, NavigableMap<Long, ByteString>> valuesByColumn =
