@@ -214,7 +214,8 @@ final class MaintenanceScheduler {
     }
     long activeCount = coldRanges.stream().filter(candidate -> candidate.hosted.isFlushing).count();
     coldRanges.stream()
-        .filter(candidate -> !candidate.hosted.isFlushing)
+        // A further flush would delay the one for which a closing range holds its writes.
+        .filter(candidate -> !candidate.hosted.isFlushing && !candidate.hosted.isClosing)
         .sorted(RECOVERED_FIRST)
         .limit(Math.max(0, recoveredFlushLimit - activeCount))
         .forEach(candidate -> startFlush(candidate.hosted, getFlushRate(candidate.statistics)));

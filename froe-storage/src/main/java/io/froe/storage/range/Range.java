@@ -22,7 +22,6 @@ import io.froe.storage.edit.InvalidRequestException;
 import io.froe.storage.edit.MutationTranslator;
 import io.froe.storage.range.admission.WriteAttempt;
 import io.froe.storage.range.context.RangeContext;
-import io.froe.storage.range.context.RangeSettings;
 import io.froe.storage.range.context.WorkTracker;
 import io.froe.storage.range.file.FileAttempt;
 import io.froe.storage.range.file.FileReference;
@@ -52,7 +51,6 @@ import io.froe.storage.row.TableSchema;
 import io.froe.storage.token.TokenTable;
 import io.froe.storage.token.WriteToken;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -74,9 +72,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Range {
   private static final Logger logger = LoggerFactory.getLogger(Range.class);
-
-  /** Encoding this much takes about as long as creating and committing the file. */
-  private static final int MAX_SUSPENDED_FLUSH_BYTES = 1 << 20;
 
   final RangeCore core;
   final RangeWriter writer;
@@ -336,7 +331,7 @@ public final class Range {
 
   /**
    * Does what {@link #flush} does, but writes at most {@code maxBytesPerSecond}, unless that is 0.
-   * The limit ends when another flush is requested.
+   * The limit does not apply while a call of {@link #flush} runs or waits.
    */
   public void flushAtRate(long maxBytesPerSecond) throws IOException {
     flusher.flushAtRate(maxBytesPerSecond);
@@ -380,14 +375,8 @@ public final class Range {
     stateMachine.stopUnwrittenRecovery();
     if (!core.isStopped()) {
       core.getContext().getEnvironment().await(recoveryEnd);
-      flushUntilFewEditsRemain();
-      Duration timeout =
-          core.getContext().getSettings().get(RangeSettings.WRITE_SUSPENSION_TIMEOUT);
-      while (!tryFlushAndStop(timeout)) {
-        core.getContext().getEnvironment().reachProbe("range.writes-resumed");
-        flusher.flush();
-        timeout = timeout.multipliedBy(2).plusMillis(1);
-      }
+      new ClosingFlushes(core, stateMachine, flusher, () -> getStatistics().unflushedBytes())
+          .flushAndStop();
     }
     long stopNanos = core.getContext().getEnvironment().getMonotonicNanos();
     if (core.isReleased()) {
@@ -415,17 +404,6 @@ public final class Range {
         core,
         (stopNanos - startNanos) / 1_000_000,
         (core.getContext().getEnvironment().getMonotonicNanos() - stopNanos) / 1_000_000);
-  }
-
-  /** Writes are suspended during the next flush, which must not take all that a long one left. */
-  private void flushUntilFewEditsRemain() throws IOException {
-    long remainingBytes = Long.MAX_VALUE;
-    long previousBytes;
-    do {
-      flusher.flush();
-      previousBytes = remainingBytes;
-      remainingBytes = getStatistics().unflushedBytes();
-    } while (remainingBytes > MAX_SUSPENDED_FLUSH_BYTES && remainingBytes <= previousBytes / 2);
   }
 
   /** Stops serving and frees memory and files, with no flush: the catalog needs no edit of it. */
@@ -478,23 +456,6 @@ public final class Range {
   @Override
   public String toString() {
     return core.toString();
-  }
-
-  /**
-   * Flushes while writes are suspended and reads continue, then stops serving. Returns false if
-   * writes resumed first, after {@code timeout}: a flush can stall on a failed DataNode or
-   * coordinator, and only a close that has been sent is irrevocable.
-   */
-  private boolean tryFlushAndStop(Duration timeout) throws IOException {
-    CompletableFuture<Void> suspension = core.getContext().getEnvironment().createDelay(timeout);
-    stateMachine.suspendWritesUntil(suspension);
-    try {
-      core.getContext().getEnvironment().reachProbe("range.writes-suspended");
-      flusher.flush();
-      return stateMachine.stopIfSuspended();
-    } finally {
-      suspension.complete(null);
-    }
   }
 
   private void endRecovery() {

@@ -15,7 +15,7 @@ public final class RangeSettings {
           "range.write-suspension-timeout",
           "250ms",
           "Time for which a move, split or merge holds writes during its last flush. After it the"
-              + " range accepts writes again, and later retries with twice the time.");
+              + " range accepts writes again, and later retries with 2 to 8 times as much.");
 
   public static final Setting<Integer> METADATA_THREADS =
       Setting.defineInteger(

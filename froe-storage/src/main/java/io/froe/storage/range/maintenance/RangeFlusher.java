@@ -25,6 +25,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -63,7 +64,10 @@ public final class RangeFlusher {
   private final TaskMutex mutex;
   private final FilePreloader preloader;
 
-  /** The limit of the running flush, or 0. */
+  /** The calls of {@link #flush} that run or wait. While there is one, no flush has a limit. */
+  private final AtomicInteger unlimitedFlushCount = new AtomicInteger();
+
+  /** The limit of the paced flush that runs or waits, or 0. */
   private final AtomicLong bytesPerSecond = new AtomicLong();
 
   // Guarded by the mutex.
@@ -81,7 +85,12 @@ public final class RangeFlusher {
 
   /** See {@link Range#flush}. */
   public void flush() throws IOException {
-    flushAtRate(0);
+    unlimitedFlushCount.incrementAndGet();
+    try {
+      runFlush();
+    } finally {
+      unlimitedFlushCount.decrementAndGet();
+    }
   }
 
   /** See {@link Range#changeFlushRate}. */
@@ -92,6 +101,18 @@ public final class RangeFlusher {
   /** See {@link Range#flushAtRate}. */
   public void flushAtRate(long maxBytesPerSecond) throws IOException {
     bytesPerSecond.set(maxBytesPerSecond);
+    try {
+      runFlush();
+    } finally {
+      bytesPerSecond.set(0);
+    }
+  }
+
+  private long getRateLimit() {
+    return unlimitedFlushCount.get() > 0 ? 0 : bytesPerSecond.get();
+  }
+
+  private void runFlush() throws IOException {
     mutex.runExclusively(
         () -> {
           if (core.getState() == RangeState.RECOVERING) {
@@ -220,7 +241,7 @@ public final class RangeFlusher {
             ? resolver.openContiguousCompaction(bufferBytes)
             : resolver.openPartialCompaction(bufferBytes)) {
       return new DataFileWriter(
-              core, schema, /* isFullCompaction= */ false, "flush", bytesPerSecond::get)
+              core, schema, /* isFullCompaction= */ false, "flush", this::getRateLimit)
           .writeFile(attempt, entries, savedTokens, lastSequence);
     }
   }
