@@ -22,6 +22,7 @@ import io.froe.cli.data.TableCommand;
 import io.froe.cli.deploy.DeployCommand;
 import io.froe.cli.log.LogCommand;
 import io.froe.cli.query.QueryCommand;
+import io.froe.cli.rolling.RollingCommand;
 import io.froe.cli.transfer.ExportCommand;
 import io.froe.cli.transfer.ImportCommand;
 import io.froe.daemon.config.Role;
@@ -143,6 +144,7 @@ public final class Main {
     factories.put("catalog", CatalogCommand::new);
     factories.put("log", LogCommand::new);
     factories.put("deploy", DeployCommand::new);
+    factories.put("rolling", RollingCommand::new);
     factories.put("settings", SettingsCommand::new);
     for (Role role : Role.values()) {
       factories.put(role.toString(), () -> DaemonCommand.createCommand(role));

@@ -15,6 +15,7 @@ import io.froe.protocol.AdminServiceGrpc.AdminServiceBlockingStub;
 import io.froe.protocol.ClusterProblem;
 import io.froe.protocol.ClusterVerdict;
 import io.froe.protocol.CoordinatorQuery;
+import io.froe.protocol.DrainServerRequest;
 import io.froe.protocol.FenceServerRequest;
 import io.froe.protocol.RangeQuery;
 import io.froe.protocol.RangeStatus;
@@ -26,10 +27,12 @@ import io.froe.protocol.ServerStatus;
 import io.froe.protocol.VerdictQuery;
 import io.froe.protocol.VerdictServiceGrpc;
 import io.froe.rpc.client.GrpcClientTransport;
+import io.froe.runtime.Failures;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.StorePaths;
+import io.froe.runtime.process.DaemonThreads;
 import io.froe.transport.ChangeOutcomes;
 import io.froe.transport.ClusterClientTransport;
 import io.grpc.Status;
@@ -37,8 +40,11 @@ import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 
 /**
@@ -174,10 +180,7 @@ public final class AdminClient implements AutoCloseable {
     for (int index = 0; index < endpoints.size() && answerCount < MAX_VERDICT_COUNT; index++) {
       String endpoint = endpoints.get(index);
       try {
-        ClusterVerdict verdict =
-            VerdictServiceGrpc.newBlockingStub(transport.getChannel(endpoint))
-                .withDeadline(transport.createDeadline(timeout))
-                .getVerdict(VerdictQuery.getDefaultInstance());
+        ClusterVerdict verdict = fetchVerdictFrom(endpoint, timeout);
         if (verdict.hasCoordinator()) {
           return verdict;
         }
@@ -198,6 +201,13 @@ public final class AdminClient implements AutoCloseable {
         : ClusterVerdict.newBuilder()
             .addProblems(Problems.createProblem(ClusterProblem.Cause.NO_ANSWER, failure))
             .build();
+  }
+
+  /** Returns the verdict of one process, without retries. */
+  public ClusterVerdict fetchVerdictFrom(String endpoint, Duration timeout) {
+    return VerdictServiceGrpc.newBlockingStub(transport.getChannel(endpoint))
+        .withDeadline(transport.createDeadline(timeout))
+        .getVerdict(VerdictQuery.getDefaultInstance());
   }
 
   /** Returns the ranges of {@code table} in key order; those of all tables if it is empty. */
@@ -225,6 +235,28 @@ public final class AdminClient implements AutoCloseable {
             .map(server -> server.getAddress().getIncarnation())
             .orElse(0L);
     return FenceServerRequest.newBuilder().setServer(name).setIncarnation(incarnation).build();
+  }
+
+  /**
+   * Drains the servers, or cancels their drains. The calls are concurrent, so that no range moves
+   * from one of them to another.
+   */
+  public void setDraining(List<String> serverNames, boolean isDraining, Duration timeout) {
+    List<CompletableFuture<?>> calls = new ArrayList<>();
+    for (String name : serverNames) {
+      DrainServerRequest request =
+          DrainServerRequest.newBuilder().setServer(name).setCancel(!isDraining).build();
+      calls.add(
+          CompletableFuture.runAsync(
+              () -> callAdmin(timeout, stub -> stub.drainServer(request)),
+              task -> DaemonThreads.startThread("froe-drain", task)));
+    }
+    try {
+      CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new)).join();
+    } catch (CompletionException e) {
+      Throwables.throwIfUnchecked(Failures.unwrapFailure(e));
+      throw e;
+    }
   }
 
   public List<RecoveryStatus> listRecoveries() {

@@ -10,7 +10,6 @@ import io.froe.protocol.AcceptLossRequest;
 import io.froe.protocol.AcceptTimeRequest;
 import io.froe.protocol.AdminServiceGrpc.AdminServiceBlockingStub;
 import io.froe.protocol.ClusterVerdict;
-import io.froe.protocol.DrainServerRequest;
 import io.froe.protocol.FenceServerRequest;
 import io.froe.protocol.LossReport;
 import io.froe.protocol.MoveRangeRequest;
@@ -251,17 +250,21 @@ public final class AdminCommand {
 
   @Command(
       name = "drain",
-      description = "Move every range off a server, so that it can stop without a recovery.",
+      description = "Move every range off some servers, so that they can stop without a recovery.",
       footer = "  froe admin drain server-1")
   void drainServer(
       @Mixin ConnectionOptions connection,
       @Option(names = "--cancel", description = "Let the server own ranges again.") boolean cancel,
-      @Parameters(paramLabel = "SERVER", description = SERVER_DESCRIPTION) String server)
+      @Parameters(paramLabel = "SERVER", arity = "1..*", description = SERVER_DESCRIPTION)
+          List<String> servers)
       throws IOException {
-    DrainServerRequest request =
-        DrainServerRequest.newBuilder().setServer(server).setCancel(cancel).build();
-    runOperation(connection, stub -> stub.drainServer(request));
-    System.out.println(server + (cancel ? " accepts ranges again." : " owns no range."));
+    try (AdminClient client =
+        AdminClient.create(connection.getEndpoints(), connection.readSettings())) {
+      client.setDraining(servers, !cancel, connection.getTimeout(OPERATION_TIMEOUT));
+    }
+    servers.forEach(
+        server ->
+            System.out.println(server + (cancel ? " accepts ranges again." : " owns no range.")));
   }
 
   @Command(

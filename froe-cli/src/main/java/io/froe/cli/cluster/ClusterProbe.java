@@ -3,7 +3,6 @@ package io.froe.cli.cluster;
 import com.google.common.net.HostAndPort;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
-import com.google.gson.JsonParseException;
 import com.google.gson.JsonParser;
 import io.froe.cli.admin.AdminClient;
 import io.froe.daemon.config.Role;
@@ -15,10 +14,6 @@ import io.froe.protocol.ServerState;
 import io.froe.runtime.Settings;
 import io.froe.runtime.process.Ports;
 import io.grpc.StatusRuntimeException;
-import java.io.IOException;
-import java.io.InputStreamReader;
-import java.io.Reader;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -29,33 +24,33 @@ import java.util.function.Supplier;
 /**
  * Asks running nodes about their state. A node that does not answer in time counts as not ready.
  */
-final class ClusterProbe {
+public final class ClusterProbe {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   private final Supplier<AdminClient> adminClient;
-  private final NameNodeHttpClient httpClient;
+  private final HadoopJmxClient jmxClient;
 
   private record ActiveCoordinator(Node node, CoordinatorStatus status) {}
 
-  ClusterProbe(Supplier<AdminClient> adminClient, Settings settings) {
-    httpClient = new NameNodeHttpClient(settings, TIMEOUT);
+  public ClusterProbe(Supplier<AdminClient> adminClient, Settings settings) {
+    jmxClient = new HadoopJmxClient(settings, TIMEOUT);
     this.adminClient = adminClient;
   }
 
   /** Returns the coordinator with the highest term among those that claim to be active. */
-  Optional<Node> findActiveCoordinator(List<Node> nodes) {
+  public Optional<Node> findActiveCoordinator(List<Node> nodes) {
     return queryCoordinators(nodes).map(ActiveCoordinator::node);
   }
 
-  Optional<Node> findActiveNameNode(List<Node> nodes) {
-    return selectRole(nodes, Role.NAMENODE).stream()
+  public Optional<Node> findActiveNameNode(List<Node> nodes) {
+    return Node.selectRole(nodes, Role.NAMENODE).stream()
         .filter(
             node -> readNameNodeBean(node, "NameNodeStatus", "State").equals(Optional.of("active")))
         .findFirst();
   }
 
   /** Returns the first reason why the cluster of {@code nodes} does not serve yet. */
-  Optional<String> findUnreadyReason(List<Node> nodes) {
+  public Optional<String> findUnreadyReason(List<Node> nodes) {
     for (Node node : nodes) {
       if (!Ports.isListening(HostAndPort.fromString(node.getEndpoint()))) {
         return Optional.of(node.name() + " does not listen at " + node.getEndpoint());
@@ -66,7 +61,7 @@ final class ClusterProbe {
 
   private Optional<String> findUnreadyHdfsReason(List<Node> nodes) {
     Optional<Node> active = findActiveNameNode(nodes);
-    for (Node nameNode : selectRole(nodes, Role.NAMENODE)) {
+    for (Node nameNode : Node.selectRole(nodes, Role.NAMENODE)) {
       // A standby awaits the blocks of deleted files until it has loaded the open segment.
       if (readNameNodeBean(nameNode, "NameNodeInfo", "Safemode")
           .filter(safeMode -> safeMode.isEmpty() || !active.equals(Optional.of(nameNode)))
@@ -77,7 +72,7 @@ final class ClusterProbe {
           JsonParser.parseString(
                   readNameNodeBean(nameNode, "NameNodeInfo", "LiveNodes").orElse("{}"))
               .getAsJsonObject();
-      for (Node dataNode : selectRole(nodes, Role.DATANODE)) {
+      for (Node dataNode : Node.selectRole(nodes, Role.DATANODE)) {
         if (liveNodes.entrySet().stream().noneMatch(entry -> isReporting(entry, dataNode))) {
           return Optional.of(dataNode.name() + " has not reported to " + nameNode.name());
         }
@@ -88,13 +83,13 @@ final class ClusterProbe {
 
   private static boolean isReporting(Map.Entry<String, JsonElement> liveNode, Node dataNode) {
     JsonObject report = liveNode.getValue().getAsJsonObject();
-    return report.get("xferaddr").getAsString().equals(dataNode.getEndpoint())
+    return dataNode.hasAddress(report.get("xferaddr").getAsString())
         && report.get("capacity").getAsLong() > 0
         && report.get("lastContact").getAsLong() <= 1;
   }
 
   private Optional<String> findUnreadyFroeReason(List<Node> nodes) {
-    if (selectRole(nodes, Role.COORDINATOR).isEmpty()) {
+    if (Node.selectRole(nodes, Role.COORDINATOR).isEmpty()) {
       return Optional.empty();
     }
     Optional<ActiveCoordinator> active = queryCoordinators(nodes);
@@ -111,7 +106,7 @@ final class ClusterProbe {
     } catch (StatusRuntimeException e) {
       return Optional.of(active.get().node.name() + " answers " + e.getMessage());
     }
-    for (Node node : selectRole(nodes, Role.SERVER)) {
+    for (Node node : Node.selectRole(nodes, Role.SERVER)) {
       if (servers.getServersList().stream()
           .filter(server -> server.getAddress().getName().equals(node.name()))
           .noneMatch(server -> server.getState() == ServerState.LIVE && server.getIsConnected())) {
@@ -133,7 +128,7 @@ final class ClusterProbe {
   }
 
   private Optional<ActiveCoordinator> queryCoordinators(List<Node> nodes) {
-    return selectRole(nodes, Role.COORDINATOR).stream()
+    return Node.selectRole(nodes, Role.COORDINATOR).stream()
         .map(node -> new ActiveCoordinator(node, queryCoordinator(node)))
         .filter(coordinator -> coordinator.status.getIsActive())
         .max(Comparator.comparingLong(coordinator -> coordinator.status.getVersion().getTerm()));
@@ -151,24 +146,6 @@ final class ClusterProbe {
   }
 
   private Optional<String> readNameNodeBean(Node node, String bean, String attribute) {
-    String query = "get=Hadoop:service=NameNode,name=" + bean + "::" + attribute;
-    try (Reader reader =
-        new InputStreamReader(httpClient.openPath(node, "/jmx?" + query), StandardCharsets.UTF_8)) {
-      return JsonParser.parseReader(reader)
-          .getAsJsonObject()
-          .getAsJsonArray("beans")
-          .asList()
-          .stream()
-          .findFirst()
-          .map(element -> element.getAsJsonObject().get(attribute))
-          .filter(JsonElement::isJsonPrimitive)
-          .map(JsonElement::getAsString);
-    } catch (IOException | JsonParseException | IllegalStateException e) {
-      return Optional.empty();
-    }
-  }
-
-  private static List<Node> selectRole(List<Node> nodes, Role role) {
-    return nodes.stream().filter(node -> node.role() == role).toList();
+    return jmxClient.readAttribute(node, "Hadoop:service=NameNode,name=" + bean, attribute);
   }
 }

@@ -46,6 +46,9 @@ public final class LocalCluster implements AutoCloseable {
   /** Generous, because a dead process ends the wait at once and small machines start slowly. */
   public static final Duration START_TIMEOUT = Duration.ofMinutes(5);
 
+  /** The time from SIGTERM to SIGKILL, as in the systemd unit. */
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+
   private static final Map<String, String> LOCAL_DEFAULTS =
       Map.of(RuntimeSettings.SERVER_MEMORY.key(), "1GB");
 
@@ -113,7 +116,7 @@ public final class LocalCluster implements AutoCloseable {
     boolean hasLaunchedAll = false;
     try {
       for (NodeProcess process : cluster.prepareDirectory()) {
-        process.launchProcess(isDetached);
+        process.launchProcess(isDetached, Optional.empty());
         launchedNames.add(process.getNode().name());
       }
       hasLaunchedAll = true;
@@ -143,7 +146,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public List<Node> getNodes(Role role) {
-    return getNodes().stream().filter(node -> node.role() == role).toList();
+    return Node.selectRole(getNodes(), role);
   }
 
   public Node getNode(String name) {
@@ -211,7 +214,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Starts a node that is not running, and returns at once. See {@link #awaitServing}. */
   public void startNode(String name) throws IOException {
-    getProcess(name).launchProcess(isDetached);
+    getProcess(name).launchProcess(isDetached, Optional.empty());
   }
 
   /** Changes the node's configuration file, and starts the node as {@link #startNode} does. */
@@ -220,6 +223,31 @@ public final class LocalCluster implements AutoCloseable {
     ConfigFiles.writeProperties(
         configFile, ConfigFiles.readSettings(configFile).withValues(overrides).getExplicitValues());
     startNode(name);
+  }
+
+  /**
+   * Sends SIGTERM to the nodes, starts them when all have exited, and returns at once.
+   *
+   * @param releaseDirectory the installation whose binaries they run; if empty, those of this JVM
+   */
+  public void restartNodes(Collection<String> names, Optional<Path> releaseDirectory)
+      throws IOException {
+    releaseDirectory.ifPresent(LocalCluster::checkRelease);
+    names.forEach(name -> findProcess(name).ifPresent(ProcessHandle::destroy));
+    Polling.pollUntil(STOP_TIMEOUT, () -> names.stream().noneMatch(this::isRunning));
+    killNodes(names);
+    for (String name : names) {
+      getProcess(name).launchProcess(isDetached, releaseDirectory);
+    }
+  }
+
+  /** Throws unless {@code directory} is an installation or a checkout of Froe. */
+  public static void checkRelease(Path directory) {
+    checkArgument(
+        Files.isExecutable(directory.resolve(NodeProcess.LAUNCHER_PATH)),
+        "release=%s has no executable %s",
+        directory,
+        NodeProcess.LAUNCHER_PATH);
   }
 
   /** Sends SIGKILL, and returns when the process has ended. A stopped node is not an error. */

@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread-safe.
  */
 final class NodeProcess {
+  static final String LAUNCHER_PATH = "bin/froe";
+
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(60);
   private static final int LOG_TAIL_BYTES = 8192;
 
@@ -72,8 +74,10 @@ final class NodeProcess {
    * Starts the process and returns at once.
    *
    * @param isDetached whether it outlives this process
+   * @param releaseDirectory the installation whose binaries it runs; if empty, those of this JVM
    */
-  synchronized void launchProcess(boolean isDetached) throws IOException {
+  synchronized void launchProcess(boolean isDetached, Optional<Path> releaseDirectory)
+      throws IOException {
     if (isRunning()) {
       throw new IOException(node.name() + " is already running with pid=" + getPid());
     }
@@ -87,7 +91,12 @@ final class NodeProcess {
       // A session of its own keeps the terminal's signals away.
       command.add(Files.isExecutable(Path.of("/usr/bin/setsid")) ? "/usr/bin/setsid" : "nohup");
     }
-    command.addAll(JavaCommand.buildCommand(node.role(), ConfigFiles.readSettings(configFile)));
+    if (releaseDirectory.isPresent()) {
+      String launcher = releaseDirectory.get().resolve(LAUNCHER_PATH).toString();
+      command.addAll(List.of(launcher, node.role().toString(), "--config"));
+    } else {
+      command.addAll(JavaCommand.buildCommand(node.role(), ConfigFiles.readSettings(configFile)));
+    }
     command.add(configFile.toRealPath().toString());
     ProcessBuilder builder =
         new ProcessBuilder(command)

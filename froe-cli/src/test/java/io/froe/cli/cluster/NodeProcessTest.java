@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,7 +30,7 @@ class NodeProcessTest {
 
     public static void main(String[] arguments) throws Exception {
       NodeProcess process = createProcess(Path.of(arguments[0]), Integer.parseInt(arguments[1]));
-      process.launchProcess(/* isDetached= */ false);
+      process.launchProcess(/* isDetached= */ false, Optional.empty());
       Signals.pauseProcesses(List.of(process.getRunningPid()));
       System.out.println("paused");
       System.in.read();
@@ -66,7 +67,7 @@ class NodeProcessTest {
     Path original = directory.resolve("original");
     try (PortRange ports = PortRange.reservePorts(Role.ZOOKEEPER.getPortCount())) {
       NodeProcess process = createProcess(original, ports.getFirstPort());
-      process.launchProcess(/* isDetached= */ false);
+      process.launchProcess(/* isDetached= */ false, Optional.empty());
       long pid = process.getRunningPid();
       try {
         Polling.waitUntil(

@@ -2,15 +2,13 @@ package io.froe.daemon.verdict;
 
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.froe.daemon.lock.ZooKeeperMode;
 import io.froe.runtime.process.DaemonThreads;
 import io.froe.runtime.process.Ports;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import org.apache.zookeeper.client.FourLetterWordMain;
-import org.apache.zookeeper.common.X509Exception;
 
 /** Watches one member of a redundant group, whose failure no call of Froe reveals. Thread-safe. */
 final class MemberProbe {
@@ -46,19 +44,8 @@ final class MemberProbe {
     return probes;
   }
 
-  /** Sends the one command that ZooKeeper allows by default. Outside a quorum it has no mode. */
   static boolean isZooKeeperServing(HostAndPort endpoint) {
-    try {
-      return FourLetterWordMain.send4LetterWord(
-              endpoint.getHost(),
-              endpoint.getPort(),
-              "srvr",
-              /* secure= */ false,
-              (int) TIMEOUT.toMillis())
-          .contains("Mode: ");
-    } catch (IOException | X509Exception e) {
-      return false;
-    }
+    return ZooKeeperMode.fetchMode(endpoint, TIMEOUT) != ZooKeeperMode.UNAVAILABLE;
   }
 
   static List<String> listDownMembers(List<MemberProbe> probes) {

@@ -1,31 +1,56 @@
 package io.froe.cli.cluster;
 
+import com.google.gson.JsonElement;
+import com.google.gson.JsonParseException;
+import com.google.gson.JsonParser;
 import io.froe.hdfs.client.HdfsDefaults;
 import io.froe.hdfs.client.HdfsFileStore;
 import io.froe.runtime.Settings;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.Reader;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
 import java.net.URL;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Optional;
 import org.apache.hadoop.security.SecurityUtil;
 import org.apache.hadoop.security.authentication.client.AuthenticatedURL;
 import org.apache.hadoop.security.authentication.client.AuthenticationException;
 
-/** Reads from a NameNode's HTTP port, as Froe's Kerberos principal if it asks. Thread-safe. */
-final class NameNodeHttpClient {
+/** Reads the MBeans of an HDFS daemon, as Froe's Kerberos principal if it asks. Thread-safe. */
+public final class HadoopJmxClient {
   private final Settings settings;
   private final int timeoutMillis;
   private boolean isLoggedIn;
 
-  NameNodeHttpClient(Settings settings, Duration timeout) {
+  public HadoopJmxClient(Settings settings, Duration timeout) {
     this.settings = settings;
     timeoutMillis = (int) timeout.toMillis();
   }
 
-  InputStream openPath(Node node, String path) throws IOException {
+  /** Returns nothing if the daemon does not answer, or has not registered {@code bean} yet. */
+  public Optional<String> readAttribute(Node node, String bean, String attribute) {
+    String path = "/jmx?get=" + bean + "::" + attribute;
+    try (Reader reader = new InputStreamReader(openPath(node, path), StandardCharsets.UTF_8)) {
+      return JsonParser.parseReader(reader)
+          .getAsJsonObject()
+          .getAsJsonArray("beans")
+          .asList()
+          .stream()
+          .findFirst()
+          .map(element -> element.getAsJsonObject().get(attribute))
+          .filter(JsonElement::isJsonPrimitive)
+          .map(JsonElement::getAsString);
+    } catch (IOException | JsonParseException | IllegalStateException e) {
+      return Optional.empty();
+    }
+  }
+
+  private InputStream openPath(Node node, String path) throws IOException {
     URL url = URI.create("http://" + node.getHttpEndpoint() + path).toURL();
     HttpURLConnection connection =
         setTimeouts((HttpURLConnection) url.openConnection(Proxy.NO_PROXY));

@@ -1,0 +1,59 @@
+package io.froe.cli.rolling;
+
+import com.google.common.base.Stopwatch;
+import io.froe.cli.admin.AdminClient;
+import io.froe.cli.cluster.Node;
+import io.froe.daemon.config.Role;
+import io.froe.protocol.ServerState;
+import io.froe.protocol.ServerStatus;
+import io.froe.runtime.process.Polling;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Runs the steps of a {@link RestartPlan}, and stops at the first that fails. It keeps no state:
+ * the restart of a node is idempotent, so an interrupted run can be repeated.
+ *
+ * @param timeout of each drain and each wait
+ */
+record RollingRestart(
+    AdminClient admin, ReadinessCheck readiness, NodeRestarter restarter, Duration timeout) {
+  void runPlan(RestartPlan plan) throws IOException {
+    readiness.awaitNodes();
+    for (Role role : plan.listRoles()) {
+      if (role == Role.DATANODE) {
+        readiness.awaitReplicas();
+      }
+      for (List<Node> step : plan.listSteps(role, readiness.findLeader(role))) {
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        System.out.println("Restarting " + String.join(" ", NodeSelection.listNames(step)));
+        if (role == Role.SERVER && plan.hasRedundancy(role)) {
+          drainAndRestartServers(step);
+        } else {
+          restarter.restartNodes(step);
+        }
+        readiness.awaitNodes();
+        if (role == Role.DATANODE) {
+          readiness.awaitReplicas();
+        }
+        System.out.printf("  ready after %.1f s%n", stopwatch.elapsed().toMillis() / 1e3);
+      }
+    }
+  }
+
+  private void drainAndRestartServers(List<Node> servers) throws IOException {
+    List<String> names = NodeSelection.listNames(servers);
+    admin.setDraining(names, /* isDraining= */ true, timeout);
+    restarter.restartNodes(servers);
+    // If the restart had no effect, the next steps would drain the whole cluster.
+    Polling.waitUntil(
+        "the drained incarnations of " + names + " have ended",
+        AdminClient.DEFAULT_TIMEOUT,
+        () ->
+            admin.listServers().stream()
+                .filter(server -> server.getState() == ServerState.LIVE)
+                .filter(ServerStatus::getIsDraining)
+                .noneMatch(server -> names.contains(server.getAddress().getName())));
+  }
+}
