@@ -22,7 +22,9 @@ import io.froe.client.status.FroeException;
 import io.froe.runtime.Failures;
 import io.froe.transport.Transport;
 import io.grpc.CallOptions;
+import io.grpc.Channel;
 import io.grpc.ClientCall;
+import io.grpc.Deadline;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
@@ -34,13 +36,19 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Sends plain Bigtable calls to one server, whatever its state, as a third-party client without
  * retries would. This is the path on which a server that was declared dead still gets requests.
  */
-public record ForwardedAccess(Transport transport, String endpoint, Duration timeout)
+public record ForwardedAccess(
+    String endpoint, Supplier<Channel> channels, Supplier<Deadline> deadlines)
     implements TableAccess {
+  public ForwardedAccess(Transport transport, String endpoint, Duration timeout) {
+    this(endpoint, () -> transport.getChannel(endpoint), () -> transport.createDeadline(timeout));
+  }
+
   @Override
   public String getEndpoint() {
     return endpoint;
@@ -113,9 +121,7 @@ public record ForwardedAccess(Transport transport, String endpoint, Duration tim
       MethodDescriptor<Q, R> method, Q request, Consumer<R> onResponse) {
     CompletableFuture<Void> done = new CompletableFuture<>();
     ClientCall<Q, R> call =
-        transport
-            .getChannel(endpoint)
-            .newCall(method, CallOptions.DEFAULT.withDeadline(transport.createDeadline(timeout)));
+        channels.get().newCall(method, CallOptions.DEFAULT.withDeadline(deadlines.get()));
     call.start(
         new ClientCall.Listener<>() {
           @Override

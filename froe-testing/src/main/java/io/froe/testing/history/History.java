@@ -16,6 +16,18 @@ public final class History {
   private final List<ServerListing> listings = new ArrayList<>();
   private final List<FaultInterval> faults = new ArrayList<>();
   private final List<Violation> violations = new ArrayList<>();
+  private final List<String> failures = new ArrayList<>();
+
+  /** Records why a request failed. Only the first hundred are kept. */
+  public synchronized void addFailure(String description) {
+    if (failures.size() < MAX_VIOLATIONS) {
+      failures.add(description);
+    }
+  }
+
+  public synchronized List<String> getFailures() {
+    return List.copyOf(failures);
+  }
 
   public synchronized void addOperation(Operation operation) {
     operations.add(operation);

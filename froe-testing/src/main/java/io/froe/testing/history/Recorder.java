@@ -209,12 +209,13 @@ final class Recorder {
     }
     Throwable cause = Failures.unwrapFailure(failure);
     Code code = cause instanceof FroeException exception ? exception.getCode() : Code.INTERNAL;
+    String description = "at " + getNowNanos() / 1e9 + " s: " + cause;
+    history.addFailure(description);
     return switch (code) {
       case UNKNOWN -> Outcome.UNKNOWN;
       case UNAVAILABLE, DEADLINE_EXCEEDED, RESOURCE_EXHAUSTED -> Outcome.REJECTED;
       default -> {
-        history.addViolation(
-            Violation.Kind.UNEXPECTED_ERROR, "at " + getNowNanos() / 1e9 + " s: " + cause);
+        history.addViolation(Violation.Kind.UNEXPECTED_ERROR, description);
         yield Outcome.UNKNOWN;
       }
     };

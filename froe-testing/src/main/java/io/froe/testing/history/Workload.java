@@ -58,6 +58,27 @@ public final class Workload implements AutoCloseable {
       List<String> endpoints,
       WorkloadOptions options,
       long originNanos) {
+    this(
+        environment,
+        transport,
+        clientSettings,
+        endpoints,
+        endpoints.stream()
+            .map(endpoint -> new ForwardedAccess(transport, endpoint, options.requestTimeout()))
+            .toList(),
+        options,
+        originNanos);
+  }
+
+  /** Sends the plain Bigtable calls to {@code servers}, instead of to each of {@code endpoints}. */
+  public Workload(
+      Environment environment,
+      Transport transport,
+      Settings clientSettings,
+      List<String> endpoints,
+      List<ForwardedAccess> servers,
+      WorkloadOptions options,
+      long originNanos) {
     this.environment = environment;
     this.transport = transport;
     this.endpoints = List.copyOf(endpoints);
@@ -67,10 +88,6 @@ public final class Workload implements AutoCloseable {
     Settings tokenless = clientSettings.withValue(ClientSettings.IDEMPOTENCY_TOKENS, "false");
     tokenlessClient = FroeClient.create(environment, tokenless, transport, endpoints);
     Duration timeout = options.requestTimeout();
-    List<ForwardedAccess> servers =
-        endpoints.stream()
-            .map(endpoint -> new ForwardedAccess(transport, endpoint, timeout))
-            .toList();
     generator =
         new RequestGenerator(
             environment,

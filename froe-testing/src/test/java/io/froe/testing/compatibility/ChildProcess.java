@@ -43,11 +43,11 @@ public final class ChildProcess implements AutoCloseable {
     return process.outputWriter(UTF_8);
   }
 
-  List<String> readLines() throws IOException {
+  public List<String> readLines() throws IOException {
     return Files.readAllLines(outputFile);
   }
 
-  void waitForOutput(Predicate<List<String>> condition) throws IOException {
+  public void waitForOutput(Predicate<List<String>> condition) throws IOException {
     Polling.waitUntil(
         "output of " + name, TIMEOUT, () -> !process.isAlive() || condition.test(readLines()));
     assertThat(condition.test(readLines())).as(describeFailure()).isTrue();

@@ -46,7 +46,7 @@ public final class ClientTools {
     return variables;
   }
 
-  static List<String> createJavaCommand(String classPath, String... arguments) {
+  public static List<String> createJavaCommand(String classPath, String... arguments) {
     return Stream.concat(
             Stream.of(
                 JAVA, "-Xmx1g", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-cp", classPath),

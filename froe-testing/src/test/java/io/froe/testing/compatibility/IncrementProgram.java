@@ -19,7 +19,9 @@ final class IncrementProgram {
 
   private IncrementProgram() {}
 
-  public static void main(String[] rowKeys) throws Exception {
+  /** The first argument is the pause between two rounds in milliseconds. */
+  public static void main(String[] arguments) throws Exception {
+    List<String> rowKeys = List.of(arguments).subList(1, arguments.length);
     try (BigtableDataClient client = BigtableDataClient.create("froe", "examples")) {
       for (int round = 1; System.in.available() == 0; round++) {
         List<ApiFuture<Row>> calls = new ArrayList<>();
@@ -30,6 +32,7 @@ final class IncrementProgram {
         }
         ApiFutures.allAsList(calls).get();
         System.out.println(round);
+        Thread.sleep(Long.parseLong(arguments[0]));
       }
     }
   }

@@ -15,13 +15,13 @@ import java.util.List;
 import java.util.Map;
 
 /** HAProxy with the shipped configuration, in which only the addresses are replaced. */
-final class LoadBalancer implements AutoCloseable {
+public final class LoadBalancer implements AutoCloseable {
   private static final String SERVER_FIELD = "server=";
 
   private final PortRange port = PortRange.reservePorts(1);
   private final ChildProcess process;
 
-  LoadBalancer(Path directory, List<Node> servers) throws IOException {
+  public LoadBalancer(Path directory, List<Node> servers) throws IOException {
     Path file = Files.createTempFile(directory, "haproxy", ".cfg");
     Files.writeString(file, createConfiguration(getEndpoint(), servers));
     process =
@@ -61,7 +61,7 @@ final class LoadBalancer implements AutoCloseable {
         });
   }
 
-  String getEndpoint() {
+  public String getEndpoint() {
     return "127.0.0.1:" + port.getFirstPort();
   }
 

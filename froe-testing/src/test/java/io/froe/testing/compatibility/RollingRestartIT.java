@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.bigtable.v2.ReadModifyWriteRowRequest;
 import com.google.bigtable.v2.ReadModifyWriteRule;
-import com.google.bigtable.v2.Row;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.froe.cli.Main;
@@ -18,10 +17,8 @@ import io.froe.daemon.config.Role;
 import io.froe.runtime.process.Polling;
 import io.froe.testing.cluster.TestClusters;
 import java.io.IOException;
-import java.io.Writer;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.Map;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -31,15 +28,11 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Restarts each coordinator and server as docs/operations.md says, while froe-client, and Google's
+ * Restarts each coordinator and server as docs/upgrades.md says, while froe-client, and Google's
  * client through HAProxy, increment the same rows. No call may fail, be lost or apply twice.
  */
 @Tag("full")
 final class RollingRestartIT {
-  private static final String TABLE =
-      "projects/froe/instances/examples/tables/" + IncrementProgram.TABLE_ID;
-  private static final List<String> ROW_KEYS = List.of("a", "b", "c", "d", "e", "f");
-
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
 
@@ -57,38 +50,25 @@ final class RollingRestartIT {
                     .build());
         LoadBalancer balancer = new LoadBalancer(directory, cluster.getNodes(Role.SERVER));
         FroeClient client = FroeClient.create(cluster.getServerEndpoints())) {
-      runCommand(
-          cluster,
-          "table create " + TABLE + " --family f --max-versions 1 --split b --split c --split e");
+      runCommand(cluster, IncrementLoad.CREATE_COMMAND);
       FutureTask<Long> ownRounds = new FutureTask<>(() -> incrementUntilFinished(client));
       new Thread(ownRounds).start();
       long roundCount;
-      try (ChildProcess google =
-          new ChildProcess(
-              directory,
-              "increments",
-              ClientTools.createTestCommand(IncrementProgram.class, ROW_KEYS),
-              Map.of(ClientTools.ENDPOINT_VARIABLE, balancer.getEndpoint()))) {
-        waitForRounds(google);
+      try (IncrementLoad google =
+          new IncrementLoad(directory, balancer.getEndpoint(), Duration.ZERO)) {
+        google.waitForRounds();
         for (Node node :
             Iterables.concat(cluster.getNodes(Role.COORDINATOR), cluster.getNodes(Role.SERVER))) {
           restartNode(cluster, node);
-          waitForRounds(google);
+          google.waitForRounds();
         }
-        try (Writer input = google.getInput()) {
-          input.write('\n');
-        }
-        roundCount = Long.parseLong(Iterables.getLast(google.waitForSuccess()));
+        roundCount = google.stopRounds();
       } finally {
         isFinished.set(true);
       }
 
       roundCount += ownRounds.get();
-      for (String key : ROW_KEYS) {
-        Row row = joinFuture(client.readRow(TABLE, ByteString.copyFromUtf8(key))).orElseThrow();
-        ByteString value = row.getFamilies(0).getColumns(0).getCells(0).getValue();
-        assertThat(value.asReadOnlyByteBuffer().getLong()).as(key).isEqualTo(roundCount);
-      }
+      IncrementLoad.verifyCounters(client, roundCount);
       assertThat(cluster.getAdminClient().listRecoveries())
           .as("recoveries of the drained servers")
           .hasSize(3)
@@ -107,17 +87,12 @@ final class RollingRestartIT {
     cluster.awaitServing(START_TIMEOUT);
   }
 
-  private static void waitForRounds(ChildProcess program) throws IOException {
-    int expectedCount = program.readLines().size() + 20;
-    program.waitForOutput(lines -> lines.size() >= expectedCount);
-  }
-
   private long incrementUntilFinished(FroeClient client) throws IOException {
     long roundCount = 0;
     for (; !isFinished.get(); roundCount++) {
       joinFuture(
           CompletableFuture.allOf(
-              ROW_KEYS.stream()
+              IncrementLoad.ROW_KEYS.stream()
                   .map(key -> client.readModifyWriteRow(createIncrement(key)))
                   .toArray(CompletableFuture<?>[]::new)));
     }
@@ -126,7 +101,7 @@ final class RollingRestartIT {
 
   private static ReadModifyWriteRowRequest createIncrement(String key) {
     return ReadModifyWriteRowRequest.newBuilder()
-        .setTableName(TABLE)
+        .setTableName(IncrementLoad.TABLE)
         .setRowKey(ByteString.copyFromUtf8(key))
         .addRules(
             ReadModifyWriteRule.newBuilder()

@@ -1,0 +1,142 @@
+package io.froe.testing.upgrade;
+
+import static io.froe.runtime.Failures.joinFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.bigtable.v2.BigtableGrpc;
+import com.google.bigtable.v2.ReadRowsRequest;
+import com.google.bigtable.v2.Row;
+import io.froe.client.FroeClient;
+import io.froe.rpc.server.GrpcTransport;
+import io.froe.runtime.Settings;
+import io.froe.testing.compatibility.IncrementLoad;
+import io.froe.testing.history.History;
+import io.froe.testing.history.Operation;
+import io.froe.transport.ProtocolVersion;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Takes the previous release's cluster halfway up, back, all the way up and through finalization,
+ * as docs/upgrades.md says. No request may fail, get a wrong answer or wait for long.
+ */
+@Tag("full")
+@Tag("exclusive")
+final class RollingUpgradeIT {
+  private static final Duration MAX_REQUEST_DURATION = Duration.ofSeconds(2);
+
+  /** Includes both members of each pair, so that the active ones run the current binaries. */
+  private static final String FIRST_HALF = "rack-0 namenode coordinator";
+
+  @AutoClose private MixedCluster cluster;
+  @AutoClose private FroeClient client;
+
+  @Test
+  void failsNoRequest() throws IOException {
+    cluster = new MixedCluster(RollingUpgradeIT.class);
+    client = FroeClient.create(cluster.getLauncher().getServerEndpoints());
+    cluster.runCommand(IncrementLoad.CREATE_COMMAND);
+    try (MixedLoad load = new MixedLoad(cluster);
+        IncrementLoad googleClient =
+            new IncrementLoad(
+                cluster.getDirectory(), load.getProxyEndpoint(), Duration.ofMillis(100))) {
+      googleClient.waitForRounds();
+      long startNanos = load.getNowNanos();
+
+      cluster.upgradeNodes(FIRST_HALF);
+      assertThat(cluster.listUpgradedNodes()).hasSize(10);
+      writeStoredTables();
+      List<Row> expectedSamples = readRows("samples");
+      List<Row> expectedTelemetry = readRows("telemetry");
+      changeLoadedTable("mixed", /* rangeIndex= */ 0);
+      load.awaitProgress();
+
+      cluster.rollBackNodes(FIRST_HALF);
+      assertThat(cluster.listUpgradedNodes()).isEmpty();
+      for (String commandLine :
+          List.of("backup restore mixed-samples restored", "admin compact --table telemetry")) {
+        cluster.runPreviousCommand(commandLine + " --endpoint ENDPOINTS");
+      }
+      verifyStoredTables(expectedSamples, expectedTelemetry);
+      load.awaitProgress();
+
+      cluster.upgradeNodes("");
+      assertThat(cluster.listUpgradedNodes()).hasSize(21);
+      cluster
+          .getLauncher()
+          .getAdminClient()
+          .callAdmin(stub -> stub.finalizeVersion(ProtocolVersion.FINALIZATION_REQUEST));
+      changeLoadedTable("finalized", /* rangeIndex= */ 1);
+      cluster.runCommand("admin compact --table samples");
+      verifyStoredTables(expectedSamples, expectedTelemetry);
+      load.awaitProgress();
+
+      long endNanos = load.getNowNanos();
+      IncrementLoad.verifyCounters(client, googleClient.stopRounds());
+      History history = load.verifyHistory();
+      Operation slowest =
+          history.getOperations().stream()
+              .filter(each -> each.startNanos() >= startNanos && each.startNanos() < endNanos)
+              .max(Comparator.comparing(RollingUpgradeIT::getDuration))
+              .orElseThrow();
+      System.out.println("The longest request took " + getDuration(slowest).toMillis() + " ms");
+      history.writeToFile(cluster.getDirectory().resolve("history.tsv"));
+      assertThat(history.getFailures()).isEmpty();
+      assertThat(getDuration(slowest))
+          .as(load.describeOperation(slowest))
+          .isLessThan(MAX_REQUEST_DURATION);
+    }
+  }
+
+  /** Has the upgraded coordinator and server-0 store every kind of record and cell. */
+  private void writeStoredTables() throws IOException {
+    try (GrpcTransport transport = GrpcTransport.create(Settings.DEFAULTS)) {
+      String endpoint = cluster.getLauncher().getNode("server-0").getEndpoint();
+      DataSetWorkload workload =
+          new DataSetWorkload(
+              cluster::runCommand, BigtableGrpc.newBlockingStub(transport.getChannel(endpoint)));
+      workload.writeSamples("samples");
+      var unused = workload.writeContent();
+    }
+    cluster.runCommand("admin move --table samples --key device-00 --server server-0");
+    cluster.runCommand("set samples device-00 plain:value=1");
+    cluster.runCommand("admin compact --table samples");
+    cluster.runCommand("backup create samples mixed-samples");
+  }
+
+  private void changeLoadedTable(String name, int rangeIndex) {
+    String key = MixedLoad.getRangeKey(rangeIndex);
+    for (String commandLine :
+        List.of(
+            "admin move --table TABLE --server server-0 --key " + key,
+            "admin flush --table TABLE",
+            "admin split --table TABLE --key " + key + "5",
+            "family create TABLE " + name + " --max-versions 3",
+            "admin compact --table TABLE",
+            "backup create TABLE " + name)) {
+      cluster.runCommand(commandLine.replace("TABLE", MixedLoad.TABLE_ID));
+    }
+  }
+
+  private void verifyStoredTables(List<Row> expectedSamples, List<Row> expectedTelemetry)
+      throws IOException {
+    assertThat(readRows("samples")).isNotEmpty().isEqualTo(expectedSamples);
+    assertThat(readRows("restored")).isEqualTo(expectedSamples);
+    assertThat(readRows("telemetry")).isNotEmpty().isEqualTo(expectedTelemetry);
+  }
+
+  private List<Row> readRows(String tableId) throws IOException {
+    String tableName = "projects/froe/instances/froe/tables/" + tableId;
+    return joinFuture(
+        client.readRows(ReadRowsRequest.newBuilder().setTableName(tableName).build()));
+  }
+
+  private static Duration getDuration(Operation operation) {
+    return Duration.ofNanos(operation.endNanos() - operation.startNanos());
+  }
+}
