@@ -1,5 +1,6 @@
 package io.froe.coordinator.assignment;
 
+import com.google.common.primitives.Ints;
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogServer;
 import io.froe.coordinator.store.CatalogLog;
@@ -83,11 +84,12 @@ public final class Balancer {
 
   /** Starts moving the ranges of a draining server; each finished move starts the next. */
   public void drainServer(CatalogServer server) {
-    if (!pool.shouldDrain(server) || pool.getHealthyServers().isEmpty()) {
+    if (!pool.shouldDrain(server)) {
       return;
     }
+    int maxMoveCount = computeDrainLimit(server);
     for (long rangeId : server.getRangeIds()) {
-      if (operations.getOperationCount(server.getIncarnation()) >= maxOperationCount) {
+      if (operations.getOperationCount(server.getIncarnation()) >= maxMoveCount) {
         return;
       }
       RangeDescriptor range = catalog.getRange(rangeId);
@@ -95,6 +97,18 @@ public final class Balancer {
         operations.moveRange(range, 0).thenRunAsync(() -> drainServer(server), loop);
       }
     }
+  }
+
+  /**
+   * The emptiest server gets the next range. In a rolling restart it has just started and runs cold
+   * code, so an operator's drain moves at most as many ranges at once as that server has.
+   */
+  private int computeDrainLimit(CatalogServer source) {
+    return pool.getHealthyServers().stream()
+        .mapToInt(server -> source.isDraining() ? server.getRangeIds().size() : maxOperationCount)
+        .map(count -> Ints.constrainToRange(count, 1, maxOperationCount))
+        .min()
+        .orElse(0);
   }
 
   /** Keeps the balancer from undoing an operator's move at once. */
