@@ -12,7 +12,6 @@ import io.froe.runtime.Settings;
 import io.froe.testing.compatibility.IncrementLoad;
 import io.froe.testing.history.History;
 import io.froe.testing.history.Operation;
-import io.froe.transport.ProtocolVersion;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
@@ -67,10 +66,7 @@ final class RollingUpgradeIT {
 
       cluster.upgradeNodes("");
       assertThat(cluster.listUpgradedNodes()).hasSize(21);
-      cluster
-          .getLauncher()
-          .getAdminClient()
-          .callAdmin(stub -> stub.finalizeVersion(ProtocolVersion.FINALIZATION_REQUEST));
+      cluster.runCommand("admin version --finalize");
       changeLoadedTable("finalized", /* rangeIndex= */ 1);
       cluster.runCommand("admin compact --table samples");
       verifyStoredTables(expectedSamples, expectedTelemetry);
