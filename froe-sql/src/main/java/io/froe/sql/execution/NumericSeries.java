@@ -28,6 +28,7 @@ record NumericSeries(ColumnPath path, boolean isFloat) {
             && path != null
             && path.columnIndex() < inputTypes.size()
             && inputTypes.get(path.columnIndex()).isTemporal()
+            && inputTypes.get(path.columnIndex()).isHistory() == (path.mapKey() == null)
         ? new NumericSeries(path, expression.type().isFloat())
         : null;
   }

@@ -49,6 +49,9 @@ final class SyntaxErrorListener extends BaseErrorListener {
     String description =
         "syntax error: unexpected "
             + (token.getType() == Token.EOF ? "end of query" : "\"" + text + "\"");
+    if (text.equals("-") || text.equals(".")) {
+      return description + "; a table name with this character needs backticks";
+    }
     IntervalSet expectedTokens = parser.getExpectedTokens();
     return token.equals(parser.getCurrentToken())
             && expectedTokens.size() <= MAX_LISTED_TOKEN_COUNT
