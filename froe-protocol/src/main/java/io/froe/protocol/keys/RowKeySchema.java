@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.bigtable.admin.v2.Type;
 import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -113,6 +114,7 @@ public final class RowKeySchema {
   public @Nullable List<Object> decodeKey(ByteString key) {
     String text = key.toString(ISO_8859_1);
     List<Object> values = new ArrayList<>(fields.size());
+    boolean isAscii = !isOrderedCode && CharMatcher.ascii().matchesAllOf(text);
     int offset = 0;
     for (KeyField field : fields) {
       // The ordered code omits trailing empty fields.
@@ -130,11 +132,16 @@ public final class RowKeySchema {
         int separatorOffset = separator.isEmpty() ? -1 : text.indexOf(separator, offset);
         endOffset = separatorOffset < 0 ? text.length() : separatorOffset;
       }
-      ByteString bytes =
-          isOrderedCode
-              ? unescapeField(text.substring(offset, endOffset))
-              : key.substring(offset, endOffset);
-      Object value = bytes == null ? null : field.decodeValue(bytes);
+      Object value;
+      if (isAscii && field.kind() == Type.KindCase.STRING_TYPE) {
+        value = text.substring(offset, endOffset);
+      } else {
+        ByteString bytes =
+            isOrderedCode
+                ? unescapeField(text.substring(offset, endOffset))
+                : key.substring(offset, endOffset);
+        value = bytes == null ? null : field.decodeValue(bytes);
+      }
       if (value == null) {
         return null;
       }

@@ -173,21 +173,22 @@ final class QueryRowReader {
     if (scan.needsEveryRow()) {
       return hints;
     }
-    hints =
-        hints
-            .withFamilyIds(builder.getUsedFamilyIds())
-            .withColumnFilter(
-                (familyId, qualifier) -> builder.findColumn(familyId, qualifier) != null);
+    hints = hints.withFamilyIds(builder.getUsedFamilyIds());
+    ReadHints filteredHints =
+        hints.withColumnFilter(
+            (familyId, qualifier) -> builder.findColumn(familyId, qualifier) != null);
+    boolean hasOneFamily = builder.getUsedFamilyIds().size() == 1;
     TreeSet<ByteString> qualifiers = new TreeSet<>(RowKeys::compareKeys);
     for (int index = scan.layout().getFirstFamilyIndex();
         index < scan.layout().getColumns().size();
         index++) {
       Set<ByteString> familyQualifiers = scan.usage().findMapKeys(index);
       if (familyQualifiers == null) {
-        return hints;
+        return hasOneFamily ? hints : filteredHints;
       }
       qualifiers.addAll(familyQualifiers);
     }
-    return hints.withQualifiers(qualifiers.first(), RowKeys.getSuccessor(qualifiers.last()));
+    return (hasOneFamily && qualifiers.size() == 1 ? hints : filteredHints)
+        .withQualifiers(qualifiers.first(), RowKeys.getSuccessor(qualifiers.last()));
   }
 }

@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * GROUP BY, as a hash table of accumulators. Its state is the partial result that an owner returns.
@@ -29,6 +30,10 @@ final class AggregateStage implements Stage {
   private final Evaluator[] keys;
   private final Evaluator[] arguments;
   private final Map<List<Object>, Accumulator[]> groups = new LinkedHashMap<>();
+
+  // Consecutive rows often belong to one group.
+  private Object @Nullable [] lastKey;
+  private Accumulator[] lastGroup = {};
 
   AggregateStage(Aggregate aggregate, Stage next, QueryMeter meter) {
     this.aggregate = aggregate;
@@ -117,7 +122,11 @@ final class AggregateStage implements Stage {
   }
 
   private Accumulator[] findOrCreateGroup(Object[] key) {
-    return groups.computeIfAbsent(Arrays.asList(key), this::createAccumulators);
+    if (!Arrays.equals(key, lastKey)) {
+      lastGroup = groups.computeIfAbsent(Arrays.asList(key), this::createAccumulators);
+      lastKey = key;
+    }
+    return lastGroup;
   }
 
   private Accumulator[] createAccumulators(List<Object> key) {

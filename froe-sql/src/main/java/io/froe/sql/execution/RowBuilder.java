@@ -46,6 +46,7 @@ public final class RowBuilder {
   private final Object[] row;
   private @Nullable UsedColumn column;
   private @Nullable CellHistory history;
+  private @Nullable ByteString decodedView;
   private boolean hasCell;
 
   RowBuilder(TableScan scan, QueryMeter meter) {
@@ -153,7 +154,7 @@ public final class RowBuilder {
       return null;
     }
     hasCell = false;
-    setKey(copyBytes(key));
+    setKey(key);
     for (int index = 0; index < columnIndexes.length; index++) {
       row[columnIndexes[index]] = entries.set(index, new ArrayList<>());
     }
@@ -165,7 +166,15 @@ public final class RowBuilder {
     entries.get(target.familyIndex).add(Arrays.asList(target.qualifier, value));
   }
 
-  private void setKey(ByteString key) {
+  @SuppressWarnings("ReferenceEquality")
+  private void setKey(ByteString view) {
+    if (view != decodedView) {
+      decodeKey(copyBytes(view));
+      decodedView = view;
+    }
+  }
+
+  private void decodeKey(ByteString key) {
     row[TableLayout.KEY_INDEX] = key;
     if (usedKeySchema != null) {
       List<Object> fields = usedKeySchema.decodeKey(key);
@@ -177,7 +186,10 @@ public final class RowBuilder {
                 + Lists.transform(usedKeySchema.getFields(), KeyField::name));
       }
       for (int index = 0; index < fields.size(); index++) {
-        row[1 + index] = fields.get(index);
+        // An equal field keeps its instance, with its hash code and the results of functions.
+        if (!fields.get(index).equals(row[1 + index])) {
+          row[1 + index] = fields.get(index);
+        }
       }
     }
   }

@@ -68,7 +68,9 @@ final class UnpackStage implements Stage {
       int startIndex = 0;
       while (startIndex < length) {
         int endIndex =
-            cursor.countSamplesFrom(partition.getSpanStart(cursor.getTimestamp(startIndex)));
+            length == 1
+                ? 1
+                : cursor.countSamplesFrom(partition.getSpanStart(cursor.getTimestamp(startIndex)));
         if (!filterRun(startIndex, endIndex)) {
           return false;
         }

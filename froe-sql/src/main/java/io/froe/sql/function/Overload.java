@@ -66,10 +66,18 @@ public record Overload(
   @SuppressWarnings("unchecked") // The parameter types determine the classes.
   static <A, B> Overload createBinary(
       SqlType firstType, SqlType secondType, SqlType resultType, BinaryBody<A, B> body) {
-    return createStrict(
+    return new Overload(
         List.of(firstType, secondType),
         resultType,
-        (values, meter) -> body.computeResult((A) values[0], (B) values[1]));
+        (arguments, meter) ->
+            row -> {
+              Object first = arguments[0].evaluateRow(row);
+              Object second = first == null ? null : arguments[1].evaluateRow(row);
+              meter.consumeValue(first);
+              return (first == null || second == null)
+                  ? null
+                  : body.computeResult((A) first, (B) second);
+            });
   }
 
   /** Returns the overload without the last parameter, which then has {@code value}. */

@@ -1,5 +1,6 @@
 package io.froe.sql.plan;
 
+import static io.froe.sql.value.SqlType.STRING;
 import static java.util.Objects.requireNonNull;
 
 import io.froe.sql.function.Evaluator;
@@ -10,14 +11,19 @@ import io.froe.sql.plan.Expression.Lambda;
 import io.froe.sql.plan.Expression.Variable;
 import io.froe.sql.value.QueryException;
 import io.froe.sql.value.QueryMeter;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts expressions to evaluators, which count their memory and give their errors a position.
  */
 public final class ExpressionCompiler {
+  /** No meter counts a memoized input and result. */
+  private static final int MAX_MEMOIZED_BYTES = 512;
+
   private ExpressionCompiler() {}
 
   public static Evaluator compileExpression(Expression expression, QueryMeter meter) {
@@ -25,7 +31,44 @@ public final class ExpressionCompiler {
   }
 
   public static Evaluator[] compileExpressions(List<Expression> expressions, QueryMeter meter) {
-    return compileNodes(expressions, Map.of(), meter);
+    Evaluator[] evaluators = compileNodes(expressions, Map.of(), meter);
+    Arrays.setAll(evaluators, index -> memoizeEvaluator(expressions.get(index), evaluators[index]));
+    return evaluators;
+  }
+
+  /**
+   * Consecutive rows share the instances of their leading key fields, so a function of one is
+   * evaluated once for them.
+   */
+  private static Evaluator memoizeEvaluator(Expression expression, Evaluator evaluator) {
+    List<Expression> columns =
+        expression.listNodes().stream().filter(Column.class::isInstance).distinct().toList();
+    if (!(expression instanceof Call)
+        || columns.size() != 1
+        || !columns.get(0).type().equals(STRING)) {
+      return evaluator;
+    }
+    int columnIndex = ((Column) columns.get(0)).index();
+    return new Evaluator() {
+      private Object lastInput = new Object();
+      private @Nullable Object lastResult;
+
+      @Override
+      public @Nullable Object evaluateRow(Object[] row) {
+        if (row[columnIndex] == lastInput) {
+          return lastResult;
+        }
+        Object result = evaluator.evaluateRow(row);
+        if (!(result instanceof List<?>)
+            && QueryMeter.estimateShallowBytes(result)
+                    + QueryMeter.estimateShallowBytes(row[columnIndex])
+                <= MAX_MEMOIZED_BYTES) {
+          lastInput = row[columnIndex];
+          lastResult = result;
+        }
+        return result;
+      }
+    };
   }
 
   private static Evaluator[] compileNodes(

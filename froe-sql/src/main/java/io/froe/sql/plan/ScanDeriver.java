@@ -97,8 +97,11 @@ final class ScanDeriver {
 
   TableScan createScan(
       CellBounds tableBounds, boolean isReversed, ColumnUsage usage, QueryMeter meter) {
-    CellBounds bounds =
-        tableBounds.maxVersions() == Integer.MAX_VALUE ? restrictBounds(tableBounds) : tableBounds;
+    CellBounds bounds = restrictBounds(tableBounds);
+    if (tableBounds.maxVersions() != Integer.MAX_VALUE) {
+      // Newer cells that a condition removes still count as versions.
+      bounds = tableBounds.restrictStart(bounds.startMicros());
+    }
     List<KeyInterval> intervals =
         bounds.startMicros() < bounds.endMicros()
             ? KeyRanges.deriveIntervals(layout.getKeySchema(), rangesByKeyColumn, meter)

@@ -97,6 +97,10 @@ public final class QueryMeter {
     if (value == null || value instanceof Number) {
       return OBJECT_BYTES / 2;
     }
+    // A failed test for an interface is slow.
+    if (value instanceof Boolean || value instanceof Enum<?>) {
+      return OBJECT_BYTES / 2;
+    }
     return value instanceof List<?> elements ? OBJECT_BYTES * (1L + elements.size()) : OBJECT_BYTES;
   }
 
