@@ -7,6 +7,7 @@ import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.froe.cli.command.ConcurrentTasks;
 import io.froe.cli.command.ConnectionOptions;
 import io.froe.cli.command.ExitCodes;
 import io.froe.daemon.verdict.Problems;
@@ -27,12 +28,10 @@ import io.froe.protocol.ServerStatus;
 import io.froe.protocol.VerdictQuery;
 import io.froe.protocol.VerdictServiceGrpc;
 import io.froe.rpc.client.GrpcClientTransport;
-import io.froe.runtime.Failures;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.StorePaths;
-import io.froe.runtime.process.DaemonThreads;
 import io.froe.transport.ChangeOutcomes;
 import io.froe.transport.ClusterClientTransport;
 import io.grpc.Status;
@@ -40,11 +39,8 @@ import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 
 /**
@@ -241,22 +237,16 @@ public final class AdminClient implements AutoCloseable {
    * Drains the servers, or cancels their drains. The calls are concurrent, so that no range moves
    * from one of them to another.
    */
-  public void setDraining(List<String> serverNames, boolean isDraining, Duration timeout) {
-    List<CompletableFuture<?>> calls = new ArrayList<>();
-    for (String name : serverNames) {
-      DrainServerRequest request =
-          DrainServerRequest.newBuilder().setServer(name).setCancel(!isDraining).build();
-      calls.add(
-          CompletableFuture.runAsync(
-              () -> callAdmin(timeout, stub -> stub.drainServer(request)),
-              task -> DaemonThreads.startThread("froe-drain", task)));
-    }
-    try {
-      CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new)).join();
-    } catch (CompletionException e) {
-      Throwables.throwIfUnchecked(Failures.unwrapFailure(e));
-      throw e;
-    }
+  public void setDraining(List<String> serverNames, boolean isDraining, Duration timeout)
+      throws IOException {
+    ConcurrentTasks.runTasks(
+        serverNames,
+        Duration.ZERO,
+        name -> {
+          DrainServerRequest request =
+              DrainServerRequest.newBuilder().setServer(name).setCancel(!isDraining).build();
+          callAdmin(timeout, stub -> stub.drainServer(request));
+        });
   }
 
   public List<RecoveryStatus> listRecoveries() {

@@ -2,10 +2,9 @@ package io.froe.cli.rolling;
 
 import io.froe.cli.cluster.Node;
 import java.io.IOException;
-import java.util.List;
 
-/** Replaces the processes of one step. */
+/** Replaces the process of a node. Thread-safe. */
 interface NodeRestarter {
-  /** Sends SIGTERM, and returns when the old processes have exited and the new ones exist. */
-  void restartNodes(List<Node> nodes) throws IOException;
+  /** Sends SIGTERM, and returns when the old process has exited and the new one exists. */
+  void restartNode(Node node) throws IOException;
 }

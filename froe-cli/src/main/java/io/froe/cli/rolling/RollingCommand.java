@@ -106,13 +106,11 @@ public final class RollingCommand {
           "--dir %s is no local cluster, so --exec is required, such as deploy/restart-node",
           cluster.directory);
       releaseDirectory.ifPresent(LocalCluster::checkRelease);
-      return nodes -> {
+      return node -> {
         try (LocalCluster localCluster = LocalCluster.openCluster(cluster.directory)) {
-          localCluster.restartNodes(NodeSelection.listNames(nodes), releaseDirectory);
-          for (Node node : nodes) {
-            if (!localCluster.awaitListening(node.name(), cluster.timeout)) {
-              throw new IOException(node.name() + " does not listen at " + node.getEndpoint());
-            }
+          localCluster.restartNodes(List.of(node.name()), releaseDirectory);
+          if (!localCluster.awaitListening(node.name(), cluster.timeout)) {
+            throw new IOException(node.name() + " does not listen at " + node.getEndpoint());
           }
         }
       };

@@ -3,6 +3,7 @@ package io.froe.cli.rolling;
 import com.google.common.base.Stopwatch;
 import io.froe.cli.admin.AdminClient;
 import io.froe.cli.cluster.Node;
+import io.froe.cli.command.ConcurrentTasks;
 import io.froe.daemon.config.Role;
 import io.froe.protocol.ServerState;
 import io.froe.protocol.ServerStatus;
@@ -19,6 +20,12 @@ import java.util.List;
  */
 record RollingRestart(
     AdminClient admin, ReadinessCheck readiness, NodeRestarter restarter, Duration timeout) {
+  /**
+   * The clients of a stopping server reconnect at once. Their calls would fail if the next server
+   * closed its port during their handshakes.
+   */
+  private static final Duration SERVER_STOP_INTERVAL = Duration.ofSeconds(1);
+
   void runPlan(RestartPlan plan) throws IOException {
     readiness.awaitNodes();
     for (Role role : plan.listRoles()) {
@@ -31,7 +38,7 @@ record RollingRestart(
         if (role == Role.SERVER && plan.hasRedundancy(role)) {
           drainAndRestartServers(step);
         } else {
-          restarter.restartNodes(step);
+          ConcurrentTasks.runTasks(step, Duration.ZERO, restarter::restartNode);
         }
         readiness.awaitNodes();
         if (role == Role.DATANODE) {
@@ -45,7 +52,7 @@ record RollingRestart(
   private void drainAndRestartServers(List<Node> servers) throws IOException {
     List<String> names = NodeSelection.listNames(servers);
     admin.setDraining(names, /* isDraining= */ true, timeout);
-    restarter.restartNodes(servers);
+    ConcurrentTasks.runTasks(servers, SERVER_STOP_INTERVAL, restarter::restartNode);
     // If the restart had no effect, the next steps would drain the whole cluster.
     Polling.waitUntil(
         "the drained incarnations of " + names + " have ended",

@@ -10,14 +10,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ProgramRestarterTest {
   @Test
-  void runsAllProgramsAtOnceAndReportsTheOneThatFails(@TempDir Path directory) throws IOException {
+  void passesArgumentsVerbatimAndReportsAFailure(@TempDir Path directory) throws IOException {
     Path program =
         Files.writeString(
             directory.resolve("restart"),
@@ -25,19 +24,17 @@ class ProgramRestarterTest {
             #!/bin/sh
             cd "$(dirname "$0")"
             echo "$1|$3" >"$2"
-            until [ -f server-0 ] && [ -f server-1 ]; do sleep 0.01; done
             [ "$2" = server-0 ]
             """);
     Files.setPosixFilePermissions(program, PosixFilePermissions.fromString("rwx------"));
     NodeRestarter restarter =
         new ProgramRestarter(
             program.toString(), Optional.of(Path.of("/opt/new $HOME")), Duration.ofMinutes(1));
-    List<Node> nodes =
-        List.of(
-            new Node("server-0", Role.SERVER, "rack", "host-a", 8086, directory),
-            new Node("server-1", Role.SERVER, "rack", "host-b", 8086, directory));
+    Node failingNode = new Node("server-1", Role.SERVER, "rack", "host-b", 8086, directory);
 
-    assertThatThrownBy(() -> restarter.restartNodes(nodes))
+    restarter.restartNode(new Node("server-0", Role.SERVER, "rack", "host-a", 8086, directory));
+
+    assertThatThrownBy(() -> restarter.restartNode(failingNode))
         .hasMessageEndingWith("host-b server-1 /opt/new $HOME` has exitCode=1");
     assertThat(directory.resolve("server-0")).hasContent("host-a|/opt/new $HOME");
   }

@@ -14,6 +14,7 @@ import io.froe.testing.history.History;
 import io.froe.testing.history.Operation;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -29,6 +30,9 @@ import org.junit.jupiter.api.Test;
 final class RollingUpgradeIT {
   private static final Duration MAX_REQUEST_DURATION = Duration.ofSeconds(2);
 
+  /** With fewer, the test's own 24 JVMs keep the machine from being idle. */
+  private static final int MIN_IDLE_PROCESSOR_COUNT = 24;
+
   /** Includes both members of each pair, so that the active ones run the current binaries. */
   private static final String FIRST_HALF = "rack-0 namenode coordinator";
 
@@ -41,6 +45,8 @@ final class RollingUpgradeIT {
     client = FroeClient.create(cluster.getLauncher().getServerEndpoints());
     cluster.runCommand(IncrementLoad.CREATE_COMMAND);
     try (MixedLoad load = new MixedLoad(cluster);
+        MachineStallMonitor machine =
+            new MachineStallMonitor(cluster.getDirectory(), load::getNowNanos);
         IncrementLoad googleClient =
             new IncrementLoad(
                 cluster.getDirectory(), load.getProxyEndpoint(), Duration.ofMillis(100))) {
@@ -75,17 +81,38 @@ final class RollingUpgradeIT {
       long endNanos = load.getNowNanos();
       IncrementLoad.verifyCounters(client, googleClient.stopRounds());
       History history = load.verifyHistory();
-      Operation slowest =
-          history.getOperations().stream()
-              .filter(each -> each.startNanos() >= startNanos && each.startNanos() < endNanos)
-              .max(Comparator.comparing(RollingUpgradeIT::getDuration))
-              .orElseThrow();
-      System.out.println("The longest request took " + getDuration(slowest).toMillis() + " ms");
       history.writeToFile(cluster.getDirectory().resolve("history.tsv"));
       assertThat(history.getFailures()).isEmpty();
-      assertThat(getDuration(slowest))
-          .as(load.describeOperation(slowest))
-          .isLessThan(MAX_REQUEST_DURATION);
+      verifyDurations(
+          history.getOperations().stream()
+              .filter(each -> each.startNanos() >= startNanos && each.startNanos() < endNanos)
+              .toList(),
+          machine,
+          load);
+    }
+  }
+
+  private static void verifyDurations(
+      List<Operation> operations, MachineStallMonitor machine, MixedLoad load) {
+    Operation slowest =
+        Collections.max(operations, Comparator.comparing(RollingUpgradeIT::getDuration));
+    System.out.printf(
+        "The longest request took %d ms: %s; the machine stalled for %d ms in all%n",
+        getDuration(slowest).toMillis(),
+        load.describeOperation(slowest),
+        machine.sumStalls(0, load.getNowNanos()).toMillis());
+    if (Runtime.getRuntime().availableProcessors() >= MIN_IDLE_PROCESSOR_COUNT) {
+      assertThat(operations)
+          // Such an operation is a series of up to three requests with one token.
+          .filteredOn(each -> !each.endpoint().equals("idempotent"))
+          .filteredOn(
+              each ->
+                  getDuration(each)
+                          .minus(machine.sumStalls(each.startNanos(), each.endNanos()))
+                          .compareTo(MAX_REQUEST_DURATION)
+                      > 0)
+          .map(load::describeOperation)
+          .isEmpty();
     }
   }
 
