@@ -539,7 +539,7 @@
       <properties>
         <excludedGroups />
         <unit.fork.count>0.25C</unit.fork.count>
-        <unit.jvm.options />
+        <unit.jvm.options>-Dlog.all-kinds=true</unit.jvm.options>
         <integration.excluded.groups>exclusive</integration.excluded.groups>
         <integration.jvm.options />
       </properties>

@@ -14,7 +14,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -22,7 +21,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * {@code log.first-seed} and {@code log.trace} extend or reproduce a run.
  */
 @ParameterizedClass
-@EnumSource(LogKind.class)
+@MethodSource("io.froe.log.LogKind#listTestedKinds")
 class RandomFaultLogTest {
   private final LogKind kind;
 

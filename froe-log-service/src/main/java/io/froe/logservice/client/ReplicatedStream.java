@@ -240,7 +240,7 @@ final class ReplicatedStream {
                   + ": "
                   + cause));
     } else {
-      logger.warn("logFile={} continues without node={}: {}", path, replica.node.getName(), cause);
+      logger.info("logFile={} continues without node={}: {}", path, replica.node.getName(), cause);
     }
   }
 

@@ -31,11 +31,12 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** All times here are virtual. */
 @ParameterizedClass
-@EnumSource(LogKind.class)
+@MethodSource("io.froe.log.LogKind#listTestedKinds")
 class LogSealerTest {
   private final LogKind kind;
 

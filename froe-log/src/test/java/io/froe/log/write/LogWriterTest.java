@@ -34,12 +34,13 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All times here are virtual. */
 @ParameterizedClass
-@EnumSource(LogKind.class)
+@MethodSource("io.froe.log.LogKind#listTestedKinds")
 class LogWriterTest {
   private final LogKind kind;
 

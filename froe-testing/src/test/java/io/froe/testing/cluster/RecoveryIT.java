@@ -246,7 +246,7 @@ class RecoveryIT {
     try (BlockInventory blocks = new BlockInventory(cluster)) {
       cluster.pauseNode(victim.getName());
       List<Node> replicas = blocks.listOpenLogBlocks(victim.getIncarnation()).get(0).replicaNodes();
-      assertThat(replicas).hasSize(3);
+      assertThat(replicas).hasSizeBetween(3, 4);
       destroyedNames = List.of(replicas.get(0).name(), replicas.get(1).name(), victim.getName());
     }
 

@@ -3,6 +3,7 @@ package io.froe.testing.security;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Longs;
 import io.froe.cli.cluster.LocalCluster;
 import io.froe.cli.cluster.Node;
@@ -12,6 +13,8 @@ import io.froe.hdfs.client.HdfsFileStore;
 import io.froe.runtime.filestore.LogReplica;
 import io.froe.runtime.filestore.WritableFile;
 import io.froe.runtime.process.Polling;
+import io.froe.runtime.process.PortRange;
+import io.froe.runtime.process.Ports;
 import io.froe.storage.filestore.DataNodeExtensionProtocol;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -23,6 +26,7 @@ import java.net.URL;
 import java.security.PrivilegedExceptionAction;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.hadoop.conf.Configuration;
@@ -100,11 +104,26 @@ record AccessChecks(LocalCluster cluster, UserGroupInformation otherUser) {
   }
 
   void checkHttpPorts() throws Exception {
+    // The DataNode's internal HTTP server has an ephemeral port by default.
+    int proxyPort = PortRange.reservePorts(1).getFirstPort();
+    cluster.killNodes(List.of("datanode-0"));
+    cluster.startNode(
+        "datanode-0",
+        Map.of("hdfs.dfs.datanode.http.internal-proxy.port", Integer.toString(proxyPort)));
+
+    Polling.waitUntil(
+        "the DataNode serves HTTP",
+        LocalCluster.START_TIMEOUT,
+        () ->
+            Ports.isListening(
+                HostAndPort.fromParts("127.0.0.1", cluster.getNode("datanode-0").port() + 1)));
     for (String name : List.of("namenode-0", "journalnode-0", "datanode-0")) {
       Node node = cluster.getNode(name);
-      for (int portOffset : node.role() == Role.DATANODE ? List.of(1, 3) : List.of(1)) {
+      int httpPort = node.port() + 1;
+      for (int port :
+          node.role() == Role.DATANODE ? List.of(httpPort, proxyPort) : List.of(httpPort)) {
         for (String path : List.of("/jmx", "/conf", "/prom", "/stacks")) {
-          URL url = URI.create("http://127.0.0.1:" + (node.port() + portOffset) + path).toURL();
+          URL url = URI.create("http://127.0.0.1:" + port + path).toURL();
           assertThat(((HttpURLConnection) url.openConnection(Proxy.NO_PROXY)).getResponseCode())
               .as("url=%s without a ticket", url)
               .isEqualTo(HttpURLConnection.HTTP_UNAUTHORIZED);

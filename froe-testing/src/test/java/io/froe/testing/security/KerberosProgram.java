@@ -62,7 +62,7 @@ final class KerberosProgram {
               UserGroupInformation.loginUserFromKeytabAndReturnUGI(
                   KerberosRealm.OTHER_PRINCIPAL, realm.getKeytab().toString()));
       checks.checkRpcPorts();
-      checks.checkHttpPorts();
+
       checks.checkZooKeeperPorts();
       checks.checkFence(store);
       checkVersions(cluster);
@@ -75,6 +75,7 @@ final class KerberosProgram {
         checkRecovery(cluster);
         assertThat(hdfs.getFileInfo("/froe").getPermission()).hasToString("rwx------");
       }
+      checks.checkHttpPorts();
       cluster.deleteCluster();
     }
     System.out.println("passed");
