@@ -42,6 +42,7 @@ public final class VersionFinalizer {
 
   private static final Duration PROBE_REUSE_TIME = Duration.ofMillis(500);
   private static final int MAX_NAMED_BLOCKER_COUNT = 5;
+  private static final int FINALIZATION_PROBE_COUNT = 3;
 
   private final Environment environment;
   private final MemberProber prober;
@@ -86,7 +87,7 @@ public final class VersionFinalizer {
         "the active coordinator can finalize only clusterVersion=%s, not clusterVersion=%s: use bin/froe of its release",
         ClusterVersion.NEWEST,
         request.getClusterVersion());
-    return startProbe()
+    return probeUntilReachable(FINALIZATION_PROBE_COUNT)
         .thenComposeAsync(
             members -> {
               if (log.getCatalog().getClusterVersion() < ClusterVersion.NEWEST) {
@@ -98,6 +99,17 @@ public final class VersionFinalizer {
               return announcement.thenApply(unused -> createReport(members, List.of()));
             },
             log.getLoop());
+  }
+
+  /** A busy or new process can miss one probe. */
+  private CompletableFuture<List<MemberVersion>> probeUntilReachable(int attemptCount) {
+    return prober
+        .probeMembers()
+        .thenCompose(
+            members ->
+                attemptCount == 1 || members.stream().allMatch(MemberVersion::hasSupportedVersions)
+                    ? CompletableFuture.completedFuture(members)
+                    : probeUntilReachable(attemptCount - 1));
   }
 
   private CompletableFuture<List<MemberVersion>> startProbe() {
