@@ -14,4 +14,6 @@
 
 **The header of the checksum file** has no checksum. One wrong bit turns the type from CRC32C to none, and Hadoop's verification then passes on any data. The reader checks for that.
 
+**The age covers every closed replica on the disks,** also those of deleted files, which a restarted NameNode removes late. So `--verify` does not always reset it: in one run on an upgraded cluster it stayed at 179 s.
+
 **An overdue node does not fail `admin check`.** After the upgrade from 6d95c1a5 every replica older than a week is overdue, for about 40 hours at 2.25 TB a node. Scripts that restart nodes must not wait for that, so it is an alert.

@@ -89,6 +89,8 @@ final class CheckCommand implements Callable<Integer> {
       total
           .setIntactReplicaCount(total.getIntactReplicaCount() + page.getIntactReplicaCount())
           .addAllProblems(page.getProblemsList());
+      // The report can be hours away, and a later call can fail.
+      page.getProblemsList().forEach(problem -> System.err.println("Found: " + problem));
       if (page.getRemainingFileCount() == 0) {
         return total.build();
       }
