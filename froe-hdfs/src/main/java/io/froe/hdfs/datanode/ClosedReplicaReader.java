@@ -2,7 +2,6 @@ package io.froe.hdfs.datanode;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
@@ -11,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import org.apache.hadoop.hdfs.server.datanode.BlockMetadataHeader;
 import org.apache.hadoop.hdfs.server.datanode.ReplicaInfo;
@@ -23,6 +23,7 @@ import org.apache.hadoop.util.DataChecksum;
 final class ClosedReplicaReader {
   static final int MAX_PART_LENGTH = 4 << 20;
   private static final int READ_LENGTH = 256 << 10;
+  private static final OpenOption DIRECT_IO = findDirectOption();
 
   private static final ThreadLocal<ByteBuffer> BUFFERS =
       ThreadLocal.withInitial(
@@ -74,12 +75,20 @@ final class ClosedReplicaReader {
     }
   }
 
+  /** The compiler of JDK 25 gives a direct reference a warning that cannot be suppressed. */
+  private static OpenOption findDirectOption() {
+    try {
+      return (OpenOption)
+          Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("the Java runtime lacks the module jdk.unsupported", e);
+    }
+  }
+
   /** Some file systems, such as tmpfs and ZFS in older versions, refuse direct I/O. */
   private static FileChannel openFile(Path path, int alignment) throws IOException {
     try {
-      return alignment <= READ_LENGTH
-          ? FileChannel.open(path, ExtendedOpenOption.DIRECT)
-          : FileChannel.open(path);
+      return alignment <= READ_LENGTH ? FileChannel.open(path, DIRECT_IO) : FileChannel.open(path);
     } catch (FileSystemException | UnsupportedOperationException e) {
       return FileChannel.open(path);
     }
