@@ -189,7 +189,8 @@ public final class CallerLease {
       roundTripNanos = wasIdle ? Math.min(shorterNanos, roundTripNanos) : shorterNanos;
       pendingConfirmationCount--;
       confirmedNanos = startNanos;
-      expiryNanos = startNanos + DURATION_NANOS + 2 * getConfirmationDurationNanos();
+      long newExpiryNanos = startNanos + DURATION_NANOS + 2 * getConfirmationDurationNanos();
+      expiryNanos += Math.max(0, newExpiryNanos - expiryNanos);
       minConfirmedNanosByWaiter.forEach(
           (waiter, minConfirmedNanos) -> {
             if (isConfirmedSince(minConfirmedNanos, nowNanos)) {

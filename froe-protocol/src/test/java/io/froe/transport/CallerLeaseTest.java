@@ -55,6 +55,18 @@ final class CallerLeaseTest {
     assertThat(connection.tasks).isEmpty();
   }
 
+  /** The last of the overlapping confirmations has a short first round trip, and is old. */
+  @Test
+  void keepsTheLeaseOfAClientThatReadsItsConnectionOnceASecond() {
+    var unused = startCall(/* roundTripMillis= */ 1000);
+
+    for (int millis = 1; millis < 10_000; millis++) {
+      connection.roundTrip = Duration.ofMillis(1000 - millis % 1000);
+      connection.advanceMillis(1);
+      assertThat(lease.isFresh()).as("millis=%d", millis).isEqualTo(millis >= 2000);
+    }
+  }
+
   @Test
   void sendsNoPingToANearbyClientWithoutCalls() {
     var unused = startCall(/* roundTripMillis= */ 1);
@@ -84,13 +96,16 @@ final class CallerLeaseTest {
     return lease.awaitConfirmation(connection.getMonotonicNanos());
   }
 
-  private record Task(long dueNanos, Runnable action) {}
+  private record Task(long dueNanos, int number, Runnable action) {}
 
   private static final class FakeConnection implements CallerLease.Connection {
-    private final Queue<Task> tasks = new PriorityQueue<>(Comparator.comparingLong(Task::dueNanos));
+    private final Queue<Task> tasks =
+        new PriorityQueue<>(
+            Comparator.comparingLong(Task::dueNanos).thenComparingInt(Task::number));
     private Duration roundTrip = Duration.ZERO;
     private long nowNanos;
     private int pingCount;
+    private int taskCount;
 
     void advanceMillis(int millis) {
       long endNanos = nowNanos + Duration.ofMillis(millis).toNanos();
@@ -113,7 +128,7 @@ final class CallerLeaseTest {
 
     @Override
     public void scheduleTask(Duration delay, Runnable task) {
-      tasks.add(new Task(nowNanos + delay.toNanos(), task));
+      tasks.add(new Task(nowNanos + delay.toNanos(), taskCount++, task));
     }
 
     @Override
