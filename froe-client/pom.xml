@@ -39,7 +39,7 @@
               <doclint>all,-missing</doclint>
               <failOnWarnings>true</failOnWarnings>
               <detectOfflineLinks>false</detectOfflineLinks>
-              <excludePackageNames>io.froe.client.dispatch:io.froe.client.scan</excludePackageNames>
+              <excludePackageNames>io.froe.client.dispatch:io.froe.client.dispatch.*:io.froe.client.scan</excludePackageNames>
             </configuration>
             <executions>
               <execution>

@@ -37,3 +37,7 @@ These runs shared 32 cores with other work (load average 85 to 184), so they est
 In a profile of the forwarding server of three (319 samples), parsing the request took 11% and serializing the entries again 17%. Forwarding entries as bytes would save part of both, and was not built.
 
 Offered 3 million writes/s in an open loop, three servers with 2 GB heaps acknowledged 611,000/s, against 717,000/s in a closed loop a few minutes earlier. The rest failed, and the run verified every acknowledged write.
+
+## One state machine for an operation
+
+An operation had 19 mutable fields, which five classes wrote. `OperationStateMachine` now owns its attempts and decides what follows a rejection, without threads or timers, so its races are scripted tests. `RowSequence.Member` replaces three hooks of `Operation`, and `BufferAdmission` has the memory rules that two classes shared. We had expected to delete about 400 lines; accessors and the new types added more than the hooks took. To show that nothing else changed, 100 seeds of the simulation ran before and after, with the same totals of events, virtual time and acknowledged writes.

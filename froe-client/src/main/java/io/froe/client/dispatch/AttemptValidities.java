@@ -3,9 +3,10 @@ package io.froe.client.dispatch;
 import com.google.common.collect.Iterables;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
+import io.froe.client.dispatch.attempt.DeferredWrite;
+import io.froe.client.dispatch.connection.OwnerClock;
 import io.froe.protocol.AttemptValidity;
 import io.froe.transport.CallerLease;
-import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +19,6 @@ final class AttemptValidities {
   /** A large call extends its lease by the time of its transfer at 10 MB/s. */
   private static final int NANOS_PER_BYTE = 100;
 
-  private static final long EXTENSION_MARGIN_NANOS = Duration.ofMillis(250).toNanos();
   private static final int MAX_TIMEOUT_DOUBLINGS = 10;
 
   private final long ownerIncarnation;
@@ -36,20 +36,14 @@ final class AttemptValidities {
         : call.callerLease.getExpiryNanos() - nanos + NANOS_PER_BYTE * call.memoryBytes;
   }
 
-  /** Gives the next attempt the time that an expired one lacked, so that it passes a slow link. */
-  static void extendLimits(Operation operation, long nowNanos) {
-    long lateNanos = Math.max(0, nowNanos - operation.attemptExpiryNanos);
-    operation.extensionNanos += lateNanos + lateNanos / 2 + EXTENSION_MARGIN_NANOS;
-  }
-
   /**
    * An operation keeps no progress between attempts, so one that is merely long needs more time.
    */
   long computeAttemptTimeout(Operation operation) {
-    int doublingCount = Math.min(operation.timeoutCount, MAX_TIMEOUT_DOUBLINGS);
+    int doublingCount = Math.min(operation.state.getTimeoutCount(), MAX_TIMEOUT_DOUBLINGS);
     return LongMath.saturatedAdd(
         LongMath.saturatedMultiply(attemptTimeoutNanos, 1L << doublingCount),
-        operation.extensionNanos);
+        operation.state.getExtensionNanos());
   }
 
   AttemptValidity startBatch(List<? extends Operation> entries, long nowNanos) {
@@ -63,12 +57,13 @@ final class AttemptValidities {
       if (hasRemoteCaller) {
         addConfirmation(validity, entry.getCall().callerLease, nowNanos);
       }
-      if (entry.deferral != null && entry.deferral.ownerIncarnation() == ownerIncarnation) {
-        validity.putDeferrals(validity.getTimeoutsMillisCount(), entry.deferral.times());
+      DeferredWrite deferral = entry.state.findDeferral();
+      if (deferral != null && deferral.ownerIncarnation() == ownerIncarnation) {
+        validity.putDeferrals(validity.getTimeoutsMillisCount(), deferral.times());
       }
       int timeoutMillis = startAttempt(entry, nowNanos);
       // Checked last, because the lease says nothing about a call that is cancelled by now.
-      boolean hasEnded = entry.isCompleted() || entry.getCall().isAbandoned();
+      boolean hasEnded = entry.state.isCompleted() || entry.getCall().isAbandoned();
       validity.addTimeoutsMillis(hasEnded ? 0 : timeoutMillis);
     }
     return validity.build();
@@ -101,14 +96,15 @@ final class AttemptValidities {
     if (!operation.isConditional()) {
       timeoutNanos = Math.min(timeoutNanos, computeLeaseTimeout(operation, startNanos));
     }
-    operation.attemptExpiryNanos = startNanos + timeoutNanos;
+    operation.state.setAttemptExpiry(startNanos + timeoutNanos);
     return convertTimeout(timeoutNanos);
   }
 
   private static long computeLeaseTimeout(Operation operation, long startNanos) {
 
     return LongMath.saturatedAdd(
-        getRemainingLeaseNanos(operation.getCall(), startNanos), operation.extensionNanos);
+        getRemainingLeaseNanos(operation.getCall(), startNanos),
+        operation.state.getExtensionNanos());
   }
 
   private static int convertTimeout(long timeoutNanos) {

@@ -4,6 +4,9 @@ import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.rpc.Code;
+import io.froe.client.dispatch.attempt.DeferredWrite;
+import io.froe.client.dispatch.connection.OwnerConnection;
+import io.froe.client.dispatch.memory.BufferAdmission;
 import io.froe.protocol.AttemptValidity;
 import io.froe.protocol.AwaitRangeRequest;
 import io.froe.protocol.RangeRequest;
@@ -44,14 +47,12 @@ final class Destination {
   /** Far below what the smallest server parses, so that no entry is refused for its neighbors. */
   private static final int MAX_BATCH_HEAP_BYTES = 6 << 20;
 
-  private static final int MIN_LARGE_CALL_BYTES = 1 << 20;
-  private static final int MAX_BYPASSING_CALL_BYTES = 128 << 10;
-
   private final Dispatcher dispatcher;
   private final Environment environment;
   private final DispatchOptions options;
   private final ServerAddress server;
   private final OwnerConnection connection;
+  private final BufferAdmission.Account buffer;
   private final long attemptTimeoutNanos;
   private final AttemptValidities validities;
   // A local call cannot lose its response, so it needs no token, timeout or coalescing.
@@ -62,13 +63,6 @@ final class Destination {
   private final Map<Long, Deque<WriteCall.Entry>> queuesByTable = new LinkedHashMap<>();
   private final Map<CompletableFuture<?>, Long> expiryNanosByRpc = new LinkedHashMap<>();
   private long queuedPayloadBytes;
-  private long memoryBytes;
-  private long readBytes;
-
-  // One large call can fill the buffer alone. Small calls then have this much beside it.
-  private long maxBypassBytes;
-  private long bypassBytes;
-
   private int batchCount;
   private boolean isTimeoutCheckScheduled;
   private boolean isSending;
@@ -79,7 +73,9 @@ final class Destination {
       Environment environment,
       DispatchOptions options,
       ServerAddress server,
-      OwnerConnection connection) {
+      OwnerConnection connection,
+      BufferAdmission.Account buffer) {
+    this.buffer = buffer;
     this.dispatcher = dispatcher;
     this.environment = environment;
     this.options = options;
@@ -130,7 +126,7 @@ final class Destination {
     }
     synchronized (this) {
       queuesByTable
-          .computeIfAbsent(entries.get(0).route.getTableId(), id -> new ArrayDeque<>())
+          .computeIfAbsent(entries.get(0).state.getRoute().getTableId(), id -> new ArrayDeque<>())
           .addAll(entries);
       queuedPayloadBytes += payloadBytes;
     }
@@ -139,35 +135,29 @@ final class Destination {
 
   void submitRequest(RangeCall.Request request) {
     List<RangeCall.Request> operations = List.of(request);
-    long requestReadBytes = request.isWrite() ? 0 : request.getMemoryBytes();
-    if (!request.isWrite() && hasReadReserve()) {
-      addMemory(requestReadBytes);
-    } else if (!reserveMemory(operations, request.getMemoryBytes())) {
+    if (!reserveMemory(operations, request.getMemoryBytes())) {
       return;
     }
-    addReadBytes(requestReadBytes);
     if (!request.startAttempt()) {
-      addReadBytes(-requestReadBytes);
-      releaseMemory(request.getMemoryBytes());
+      releaseMemory(request);
       return;
     }
     if (tokenSession != null && request.acceptsToken()) {
       WriteRowsEncoder.assignTokens(operations, tokenSession);
     }
     long nowNanos = environment.getMonotonicNanos();
-    request.updateUnknownAttempts(dispatcher.getRoutingTable(), nowNanos);
+    request.state.updateUnknownAttempts(this::isOwnerLive, nowNanos);
     RangeRequest message = request.createMessage(nowNanos, validities);
 
     trackRpc(
             request.setActiveRpc(
-                request.timeoutCount == 0 || request.isWrite()
+                request.state.getTimeoutCount() == 0 || request.state.isWrite()
                     ? connection.executeRequest(message)
                     : connection.executeSlowRead(message)),
             validities.computeAttemptTimeout(request))
         .whenComplete(
             (response, failure) -> {
-              addReadBytes(-requestReadBytes);
-              releaseMemory(request.getMemoryBytes());
+              releaseMemory(request);
               completeRequest(request, response, failure);
             });
   }
@@ -197,30 +187,18 @@ final class Destination {
 
   private boolean reserveMemory(List<? extends Operation> operations, long bytes) {
     if (Iterables.all(operations, this::hasAdmitted)) {
-      boolean hasLargeCall =
-          Iterables.any(operations, operation -> isLarge(operation.getCall().memoryBytes));
-      synchronized (this) {
-        addMemory(bytes); // This buffer has admitted them before, and the hold queue bounds them.
-        if (hasLargeCall) {
-          maxBypassBytes = options.bufferBytes() / 8;
-        }
-      }
+      buffer.readmitBytes(
+          bytes,
+          operations.stream()
+              .mapToLong(operation -> operation.getCall().memoryBytes)
+              .max()
+              .orElse(0));
       return true;
     }
-    long usedBytes;
-    synchronized (this) {
-      usedBytes = memoryBytes;
-      if (dispatcher.reserveMemory(usedBytes, bytes)) {
-        maxBypassBytes = isLarge(bytes) ? options.bufferBytes() / 8 : 0;
-        bypassBytes = 0;
-        memoryBytes += bytes;
-        return true;
-      }
-      if (bytes <= MAX_BYPASSING_CALL_BYTES && bypassBytes < maxBypassBytes) {
-        addMemory(bytes);
-        bypassBytes += bytes;
-        return true;
-      }
+    if (operations.get(0).state.isWrite()
+        ? buffer.tryReserveBytes(bytes)
+        : buffer.tryReserveRead(bytes)) {
+      return true;
     }
     environment.reachProbe("client.buffer-full");
     dispatcher.rejectOrHold(
@@ -228,14 +206,10 @@ final class Destination {
         "server="
             + server.getName()
             + " is slow or overloaded, and its bufferedBytes="
-            + usedBytes
+            + buffer.getUsedBytes()
             + " exceed its share of bufferSize="
             + options.bufferBytes());
     return false;
-  }
-
-  private boolean isLarge(long bytes) {
-    return bytes > Math.max(MIN_LARGE_CALL_BYTES, options.bufferBytes() / 8);
   }
 
   private boolean hasAdmitted(Operation operation) {
@@ -245,27 +219,20 @@ final class Destination {
   }
 
   private boolean hasDeferred(Operation operation) {
-    return operation.deferral != null
-        && operation.deferral.ownerIncarnation() == server.getIncarnation();
+    DeferredWrite deferral = operation.state.findDeferral();
+    return deferral != null && deferral.ownerIncarnation() == server.getIncarnation();
   }
 
-  private synchronized boolean hasReadReserve() {
-    return readBytes < dispatcher.getReadReserveBytes();
+  private boolean isOwnerLive(long incarnation) {
+    return dispatcher.getRoutingTable().findServer(incarnation) != null;
   }
 
-  private synchronized void addReadBytes(long bytes) {
-    readBytes += bytes;
-  }
-
-  private synchronized void addMemory(long bytes) {
-    memoryBytes += bytes;
-    dispatcher.addMemory(bytes);
-  }
-
-  private synchronized void releaseMemory(long bytes) {
-    memoryBytes -= bytes;
-    bypassBytes -= bytes <= bypassBytes ? bytes : 0;
-    dispatcher.releaseMemory(bytes);
+  private void releaseMemory(RangeCall.Request request) {
+    if (request.state.isWrite()) {
+      buffer.releaseBytes(request.getMemoryBytes());
+    } else {
+      buffer.releaseRead(request.getMemoryBytes());
+    }
   }
 
   private void sendQueuedBatches() {
@@ -327,20 +294,20 @@ final class Destination {
     for (WriteCall.Entry entry : candidates) {
       bytes += entry.getMemoryBytes();
       if (!entry.startAttempt()) {
-        entry.releaseOwnership();
+        entry.discard();
         continue;
       }
       entries.add(entry);
-      if (entry.sequence != null) {
-        entry.sequence.startFollowers(entry, entries);
+      if (entry.sequenceMember != null) {
+        entry.sequenceMember.getSequence().startFollowers(entry, entries);
       }
     }
     long batchMemoryBytes = bytes;
     startWriteRpc(entries)
         .whenComplete(
             (response, failure) -> {
+              buffer.releaseBytes(batchMemoryBytes);
               synchronized (this) {
-                releaseMemory(batchMemoryBytes);
                 batchCount -= isCounted ? 1 : 0;
               }
               // Completion first: it advances the watermark that the next batch carries.
@@ -368,7 +335,7 @@ final class Destination {
     AttemptValidity validity = validities.startBatch(entries, nowNanos);
     long timeoutNanos = 0;
     for (WriteCall.Entry entry : entries) {
-      entry.updateUnknownAttempts(dispatcher.getRoutingTable(), nowNanos);
+      entry.state.updateUnknownAttempts(this::isOwnerLive, nowNanos);
       timeoutNanos = Math.max(timeoutNanos, validities.computeAttemptTimeout(entry));
     }
     return trackRpc(
@@ -406,19 +373,20 @@ final class Destination {
 
   /** Separates the valid entries of a refused batch from the one that caused the refusal. */
   private void resendHalves(List<WriteCall.Entry> entries) {
-    entries.forEach(entry -> entry.endAttempt(/* isOutcomeUnknown= */ false));
+    entries.forEach(Operation::endAttempt);
     Dispatcher.flushResults(entries); // Those of cancelled calls have ended.
     List<WriteCall.Entry> leaders = new ArrayList<>();
     for (WriteCall.Entry entry : entries) {
-      if (entry.sequence != null && entry.isFollower) {
-        entry.sequence.disallowFollowers();
-        entry.sequence.returnEntry(entry);
+      if (entry.sequenceMember != null && entry.isFollower()) {
+        entry.sequenceMember.getSequence().disallowFollowers();
+        entry.sequenceMember.returnToSequence(/* hold= */ null);
       } else {
         leaders.add(entry);
       }
     }
     for (List<WriteCall.Entry> half : Lists.partition(leaders, (leaders.size() + 1) / 2)) {
-      addMemory(half.stream().mapToLong(Operation::getMemoryBytes).sum());
+      buffer.readmitBytes(
+          half.stream().mapToLong(Operation::getMemoryBytes).sum(), /* largestCallBytes= */ 0);
       sendBatch(half, /* isCounted= */ false);
     }
   }
@@ -441,7 +409,7 @@ final class Destination {
 
   private static void countTimeout(List<? extends Operation> operations, Throwable failure) {
     if (Throwables.getRootCause(failure) instanceof TimeoutException) {
-      operations.forEach(operation -> operation.timeoutCount++);
+      operations.forEach(operation -> operation.state.countTimeout());
     }
   }
 

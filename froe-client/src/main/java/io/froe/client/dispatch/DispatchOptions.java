@@ -1,5 +1,6 @@
 package io.froe.client.dispatch;
 
+import io.froe.client.dispatch.connection.ConnectionOptions;
 import io.froe.runtime.memory.MemoryBudget;
 import java.time.Duration;
 import java.util.function.LongSupplier;
@@ -21,4 +22,9 @@ public record DispatchOptions(
     boolean usesTokens,
     Duration unknownTableTimeout,
     @Nullable MemoryBudget largePageBudget,
-    @Nullable LongSupplier tokenClock) {}
+    @Nullable LongSupplier tokenClock) {
+  ConnectionOptions createConnectionOptions() {
+    return new ConnectionOptions(
+        attemptTimeout, readConnectionCount, writeConnectionCount, largePageBudget);
+  }
+}

@@ -4,7 +4,12 @@ import com.google.bigtable.v2.MutateRowRequest;
 import com.google.bigtable.v2.MutateRowsRequest;
 import com.google.rpc.Code;
 import com.google.rpc.Status;
-import io.froe.client.dispatch.HoldQueue.Trigger;
+import io.froe.client.dispatch.attempt.DeferredWrite;
+import io.froe.client.dispatch.attempt.HoldTrigger;
+import io.froe.client.dispatch.attempt.OperationStateMachine;
+import io.froe.client.dispatch.connection.OwnerConnection;
+import io.froe.client.dispatch.connection.RemoteConnection;
+import io.froe.client.dispatch.memory.BufferAdmission;
 import io.froe.client.routing.RoutingSource;
 import io.froe.client.routing.RoutingTable;
 import io.froe.client.routing.TableRoutes;
@@ -28,7 +33,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +66,7 @@ public final class Dispatcher implements AutoCloseable {
   private final DeadlineTracker deadlineTracker;
   private final HoldQueue holdQueue;
   private final Map<Long, Destination> destinationsByIncarnation = new ConcurrentHashMap<>();
-  private final AtomicLong bufferedBytes = new AtomicLong();
+  private final BufferAdmission buffer;
 
   /**
    * Creates a dispatcher.
@@ -82,6 +86,7 @@ public final class Dispatcher implements AutoCloseable {
     this.routingTable = routingTable;
     this.routingSource = routingSource;
     this.connectionSelector = connectionSelector;
+    buffer = new BufferAdmission(options.bufferBytes(), () -> routingTable.getServers().size());
     deadlineTracker = new DeadlineTracker(environment);
     holdQueue = new HoldQueue(this, environment, options.holdBufferBytes());
     routingTable.addListener(this::applyRoutingChange);
@@ -101,7 +106,7 @@ public final class Dispatcher implements AutoCloseable {
   }
 
   public long getBufferedBytes() {
-    return bufferedBytes.get();
+    return buffer.getTotalBytes();
   }
 
   public long getHeldBytes() {
@@ -309,9 +314,8 @@ public final class Dispatcher implements AutoCloseable {
     if (nowNanos - call.deadlineNanos >= 0) {
       operation.abort("the deadline passed");
     }
-    if (operation.isCompleted()) {
-      operation.releaseToken();
-      operation.releaseOwnership();
+    if (operation.state.isCompleted()) {
+      operation.discard();
       return null;
     }
     if (operation.payloadBytes > MAX_PAYLOAD_BYTES) {
@@ -343,24 +347,22 @@ public final class Dispatcher implements AutoCloseable {
               + " is isolated, because successive owners died during its recovery; see `froe admin ranges`");
       return null;
     }
-    if (route.getEpoch() != operation.route.getEpoch()) {
-      operation.retryCount = 0; // A new owner may need a moment, and must not get a long backoff.
-    }
-    operation.route = route;
-    operation.schemaVersion = table.getTable().getSchemaVersion();
+    operation.state.setRoute(route, table.getTable().getSchemaVersion());
     if (AttemptValidities.getRemainingLeaseNanos(call, nowNanos) <= 0) {
-      operation.retryCount++;
-      holdQueue.holdOperation(operation, Trigger.BACKOFF, "the client does not acknowledge pings");
+      operation.state.countRetry();
+      holdQueue.holdOperation(
+          operation, HoldTrigger.BACKOFF, "the client does not acknowledge pings");
       return null;
     }
-    if (operation.deferral != null && !operation.deferral.isConfirmedBy(call.callerLease)) {
+    DeferredWrite deferral = operation.state.findDeferral();
+    if (deferral != null && !deferral.isConfirmedBy(call.callerLease)) {
       holdQueue.holdOperation(
-          operation, Trigger.DEFERRAL, "the client has not acknowledged a ping");
+          operation, HoldTrigger.DEFERRAL, "the client has not acknowledged a ping");
       return null;
     }
     Destination destination = findDestination(route.getOwner());
     if (destination == null) {
-      holdQueue.holdOperation(operation, Trigger.ROUTE_CHANGE, "the range has no owner");
+      holdQueue.holdOperation(operation, HoldTrigger.ROUTE_CHANGE, "the range has no owner");
     }
     return destination;
   }
@@ -380,9 +382,9 @@ public final class Dispatcher implements AutoCloseable {
       operation.fail(Code.NOT_FOUND_VALUE, message);
       return;
     }
-    operation.route = RangeRoute.getDefaultInstance();
-    operation.retryCount++;
-    holdQueue.holdOperation(operation, Trigger.BACKOFF, message);
+    operation.state.clearRoute();
+    operation.state.countRetry();
+    holdQueue.holdOperation(operation, HoldTrigger.BACKOFF, message);
   }
 
   /** Looks the table up last: the caller's lookup may have preceded the confirming update. */
@@ -400,61 +402,46 @@ public final class Dispatcher implements AutoCloseable {
 
   /** Ends the current attempts of {@code operations}, and holds or fails each. */
   void handleRejection(List<? extends Operation> operations, Rejection rejection) {
-    Rejection.Reason reason = rejection.getReason();
-    boolean isOutcomeUnknown =
-        reason == Rejection.Reason.OUTCOME_UNKNOWN || reason == Rejection.Reason.UNRECOGNIZED;
-    Trigger trigger =
-        switch (reason) {
-          case AWAITING_REPLAY ->
-              rejection.getIsWritePaused() ? Trigger.PAUSE_END : Trigger.REPLAY_END;
-          case WRONG_OWNER -> Trigger.BACKOFF;
-          default -> rejection.hasDeferral() ? Trigger.DEFERRAL : Trigger.SERVER_BACKOFF;
-        };
-    if (isOutcomeUnknown && operations.get(0).isWrite()) {
+    Operation first = operations.get(0);
+    if (OperationStateMachine.isOutcomeUnknown(rejection) && first.state.isWrite()) {
       environment.reachProbe("client.write-outcome-unknown");
     }
-    Operation first = operations.get(0);
-    if (reason == Rejection.Reason.WRONG_OWNER && first.retryCount >= OUTDATED_ROUTE_RETRY_COUNT) {
-      ServerAddress owner = routingTable.findServer(first.route.getOwner());
+    if (rejection.getReason() == Rejection.Reason.WRONG_OWNER
+        && first.state.getRetryCount() >= OUTDATED_ROUTE_RETRY_COUNT) {
+      ServerAddress owner = routingTable.findServer(first.state.getRoute().getOwner());
       if (owner != null) {
         routingSource.reportOutdatedRoutes(owner.getEndpoint());
       }
     }
     long nowNanos = environment.getMonotonicNanos();
     for (Operation operation : operations) {
-      operation.endAttempt(isOutcomeUnknown);
-      if (rejection.hasDeferral()) {
-        operation.deferral =
-            DeferredWrite.addDeferral(
-                operation.deferral, operation.route.getOwner(), rejection.getDeferral(), nowNanos);
-      }
-      if (reason == Rejection.Reason.EXPIRED) {
-        AttemptValidities.extendLimits(operation, nowNanos);
-      }
-      // The owner may have applied later entries of a sequence, which no attempt must follow.
-      if (reason == Rejection.Reason.PERMANENT
-          && (operation.resolveUnknownAttempts(rejection.getRefusingSchemaVersion())
-              || operation.hasRowSequence())) {
-        operation.fail(rejection.getCode(), rejection.getMessage());
-      } else if (operation.hasUnknownAttempt()
-          && (!operation.canResend() || rejection.getMinTokenTimeMillis() > 0)) {
-        // The write would keep its token, which an owner that has forgotten it never accepts.
-        operation.fail(Code.UNKNOWN_VALUE, rejection.getMessage());
-      } else {
-        operation.setDelayCause(rejection.getMessage());
-        operation.scheduleHold(
-            () -> holdQueue.holdOperation(operation, trigger, rejection.getMessage()));
+      OperationStateMachine.Action action = operation.handleRejection(rejection, nowNanos);
+      if (action instanceof OperationStateMachine.Fail failure) {
+        operation.fail(failure.code(), rejection.getMessage());
+      } else if (action instanceof OperationStateMachine.Hold hold) {
+        holdRejectedOperation(operation, hold.trigger(), rejection.getMessage());
       }
     }
     flushResults(operations);
   }
 
+  /** An entry of a sequence is held only once it leads it again. */
+  private void holdRejectedOperation(Operation operation, HoldTrigger trigger, String cause) {
+    operation.setDelayCause(cause);
+    RowSequence.Member member = operation.findSequenceMember();
+    if (member == null) {
+      holdQueue.holdOperation(operation, trigger, cause);
+    } else {
+      member.returnToSequence(new RowSequence.PendingHold(trigger, cause));
+    }
+  }
+
   /** Fails unsent operations with UNAVAILABLE, except those with an unknown outcome to settle. */
   void rejectOrHold(List<? extends Operation> operations, String cause) {
     for (Operation operation : operations) {
-      if (operation.hasUnknownAttempt()) {
-        operation.retryCount++;
-        holdQueue.holdOperation(operation, Trigger.SERVER_BACKOFF, cause);
+      if (operation.state.hasUnknownAttempt()) {
+        operation.state.countRetry();
+        holdQueue.holdOperation(operation, HoldTrigger.SERVER_BACKOFF, cause);
       } else {
         operation.fail(Code.UNAVAILABLE_VALUE, cause);
       }
@@ -495,33 +482,6 @@ public final class Dispatcher implements AutoCloseable {
                 .build());
   }
 
-  /**
-   * Admits {@code bytes} for a destination that uses {@code usedBytes}. Half of the buffer is
-   * shared, and half is reserved in equal parts, which a server that does not answer cannot take.
-   */
-  boolean reserveMemory(long usedBytes, long bytes) {
-    long halfBytes = options.bufferBytes() / 2;
-    if (bufferedBytes.get() > halfBytes
-        && usedBytes > halfBytes / Math.max(1, routingTable.getServers().size())) {
-      return false;
-    }
-    bufferedBytes.addAndGet(bytes);
-    return true;
-  }
-
-  /** Returns what each destination's reads may use beside a buffer that writes have filled. */
-  long getReadReserveBytes() {
-    return options.bufferBytes() / 8 / Math.max(1, routingTable.getServers().size());
-  }
-
-  void addMemory(long bytes) {
-    bufferedBytes.addAndGet(bytes);
-  }
-
-  void releaseMemory(long bytes) {
-    bufferedBytes.addAndGet(-bytes);
-  }
-
   private @Nullable Destination findDestination(long incarnation) {
     Destination destination = destinationsByIncarnation.get(incarnation);
     return destination != null ? destination : createDestination(incarnation);
@@ -534,9 +494,14 @@ public final class Dispatcher implements AutoCloseable {
     }
     OwnerConnection connection =
         connectionSelector.apply(
-            server, new RemoteConnection(environment, transport, server.getEndpoint(), options));
+            server,
+            new RemoteConnection(
+                environment, transport, server.getEndpoint(), options.createConnectionOptions()));
     return destinationsByIncarnation.computeIfAbsent(
-        incarnation, unused -> new Destination(this, environment, options, server, connection));
+        incarnation,
+        unused ->
+            new Destination(
+                this, environment, options, server, connection, buffer.createAccount()));
   }
 
   private void applyRoutingChange() {

@@ -2,8 +2,11 @@ package io.froe.client.dispatch;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.rpc.Code;
+import io.froe.client.dispatch.attempt.DeferredWrite;
+import io.froe.client.dispatch.attempt.HoldTrigger;
 import io.froe.protocol.RangeRoute;
 import io.froe.runtime.Backoff;
 import io.froe.runtime.Cancellable;
@@ -30,6 +33,7 @@ final class HoldQueue {
   private static final Duration MIN_BACKOFF = Duration.ofMillis(4);
   private static final Duration MAX_BACKOFF = Duration.ofMillis(250);
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration MIN_RESEND_DELAY = Duration.ofMillis(1);
   private static final int RETRY_THREADS = 4;
 
   /**
@@ -40,25 +44,11 @@ final class HoldQueue {
 
   private static final int MAX_OPERATIONS_PER_RETRY_TASK = 8192;
 
-  /** What a group waits for, besides a change of its route. */
-  enum Trigger {
-    /** Nothing else can help, but the group wakes at intervals to drop aborted operations. */
-    ROUTE_CHANGE,
-    REPLAY_END,
-    /** A serving range accepts writes again. */
-    PAUSE_END,
-    BACKOFF,
-    /** A backoff that all ranges of a server share, so that a failed batch is resent as one. */
-    SERVER_BACKOFF,
-    /** The next confirmation of the caller of a {@link DeferredWrite}. */
-    DEFERRAL
-  }
-
   private record GroupKey(
-      String tableName, long epoch, long owner, Trigger trigger, @Nullable CallerLease lease) {
-    static GroupKey create(Call call, RangeRoute route, Trigger trigger) {
-      boolean isDeferral = trigger == Trigger.DEFERRAL;
-      long epoch = isDeferral || trigger == Trigger.SERVER_BACKOFF ? 0 : route.getEpoch();
+      String tableName, long epoch, long owner, HoldTrigger trigger, @Nullable CallerLease lease) {
+    static GroupKey create(Call call, RangeRoute route, HoldTrigger trigger) {
+      boolean isDeferral = trigger == HoldTrigger.DEFERRAL;
+      long epoch = isDeferral || trigger == HoldTrigger.SERVER_BACKOFF ? 0 : route.getEpoch();
       return new GroupKey(
           call.tableName, epoch, route.getOwner(), trigger, isDeferral ? call.callerLease : null);
     }
@@ -95,27 +85,28 @@ final class HoldQueue {
   }
 
   /** Holds {@code operation}, or fails it if the queue is full. The caller flushes its call. */
-  void holdOperation(Operation operation, Trigger trigger, String cause) {
+  void holdOperation(Operation operation, HoldTrigger trigger, String cause) {
     // This server's own back pressure would also delay the reads that took the freed memory.
     if (!isMoving(trigger)
         && operation.getCall().isCallerMemoryLow.getAsBoolean()
-        && (trigger != Trigger.SERVER_BACKOFF || !dispatcher.hasLocalOwner(operation.route))) {
+        && (trigger != HoldTrigger.SERVER_BACKOFF
+            || !dispatcher.hasLocalOwner(operation.state.getRoute()))) {
       operation.fail(
           Code.UNAVAILABLE_VALUE, "open requests leave no memory to hold this read: " + cause);
       return;
     }
     operation.setDelayCause(cause);
-    RangeRoute route = operation.route;
-    int retryCount = operation.retryCount;
-    DeferredWrite deferral = operation.deferral;
+    RangeRoute route = operation.state.getRoute();
+    int retryCount = operation.state.getRetryCount();
+    DeferredWrite deferral = operation.state.findDeferral();
     GroupKey key = GroupKey.create(operation.getCall(), route, trigger);
     Group newGroup = null;
     boolean isFull;
     synchronized (this) {
       // Writes of unknown outcome get more room, because their failure is not retryable.
       isFull =
-          heldBytes - (trigger == Trigger.DEFERRAL ? 0 : heldDeferredBytes)
-                  >= (operation.hasUnknownAttempt() ? 2 * limitBytes : limitBytes)
+          heldBytes - (trigger == HoldTrigger.DEFERRAL ? 0 : heldDeferredBytes)
+                  >= (operation.state.hasUnknownAttempt() ? 2 * limitBytes : limitBytes)
               && !hasReserve(operation, trigger);
       if (!isFull) {
         addBytes(operation, trigger, operation.getMemoryBytes());
@@ -140,17 +131,14 @@ final class HoldQueue {
   }
 
   /** Holds or dispatches the next leader of a {@link RowSequence}, without recursion. */
-  void startLeader(WriteCall.Entry leader) {
+  void startLeader(WriteCall.Entry leader, RowSequence.@Nullable PendingHold hold) {
     retryExecutor.execute(
         () -> {
-          Runnable hold = leader.pendingHold;
           if (hold == null) {
             dispatcher.dispatchOperations(leader.getCall().tableName, List.of(leader));
             return;
           }
-          leader.pendingHold = null;
-          leader.admittingOwner = 0;
-          hold.run();
+          holdOperation(leader, hold.trigger(), hold.cause());
           leader.getCall().flushResults();
         });
   }
@@ -172,13 +160,13 @@ final class HoldQueue {
     releaseGroups(rerouted);
   }
 
-  private boolean hasReserve(Operation operation, Trigger trigger) {
-    if (trigger == Trigger.DEFERRAL) {
+  private boolean hasReserve(Operation operation, HoldTrigger trigger) {
+    if (trigger == HoldTrigger.DEFERRAL) {
       // These writes have just left a destination's buffer, and return to it in a round trip.
       return heldDeferredBytes < limitBytes + operation.getCall().memoryBytes
           || (hasSmallCall(operation) && heldSmallDeferredBytes < limitBytes / RESERVE_DIVISOR);
     }
-    return operation.isWrite()
+    return operation.state.isWrite()
         ? isMoving(trigger) && heldMovingWriteBytes < limitBytes / RESERVE_DIVISOR
         : heldReadBytes < limitBytes / RESERVE_DIVISOR;
   }
@@ -187,17 +175,17 @@ final class HoldQueue {
     return operation.getCall().memoryBytes <= limitBytes / RESERVE_DIVISOR;
   }
 
-  private static boolean isMoving(Trigger trigger) {
-    return trigger == Trigger.BACKOFF || trigger == Trigger.PAUSE_END;
+  private static boolean isMoving(HoldTrigger trigger) {
+    return trigger == HoldTrigger.BACKOFF || trigger == HoldTrigger.PAUSE_END;
   }
 
-  private void addBytes(Operation operation, Trigger trigger, long bytes) {
+  private void addBytes(Operation operation, HoldTrigger trigger, long bytes) {
     heldBytes += bytes;
-    if (!operation.isWrite()) {
+    if (!operation.state.isWrite()) {
       heldReadBytes += bytes;
     } else if (isMoving(trigger)) {
       heldMovingWriteBytes += bytes;
-    } else if (trigger == Trigger.DEFERRAL) {
+    } else if (trigger == HoldTrigger.DEFERRAL) {
       heldDeferredBytes += bytes;
       heldSmallDeferredBytes += hasSmallCall(operation) ? bytes : 0;
     }
@@ -214,8 +202,7 @@ final class HoldQueue {
     }
     return switch (key.trigger) {
       case DEFERRAL -> {
-        CompletableFuture<Void> resend =
-            requireNonNull(deferral).awaitResend(environment, key.lease);
+        CompletableFuture<Void> resend = awaitResend(requireNonNull(deferral), key.lease);
         Cancellable timer = environment.schedule(POLL_TIMEOUT, () -> resend.complete(null));
         yield resend.thenRun(timer::cancel);
       }
@@ -228,6 +215,19 @@ final class HoldQueue {
           CompletableFuture.allOf(
               dispatcher.awaitRange(route, POLL_TIMEOUT), environment.createDelay(MIN_BACKOFF));
     };
+  }
+
+  /** The future completes when the write may be sent again; never if its caller is gone. */
+  private CompletableFuture<Void> awaitResend(DeferredWrite deferral, @Nullable CallerLease lease) {
+    Duration delay = Duration.ofNanos(deferral.computeResendDelayNanos());
+    if (lease == null) {
+      return environment.createDelay(Comparators.max(delay, MIN_RESEND_DELAY));
+    }
+    return delay.compareTo(MIN_RESEND_DELAY) < 0
+        ? lease.awaitConfirmation(deferral.receiptNanos())
+        : environment
+            .createDelay(delay)
+            .thenCompose(unused -> lease.awaitConfirmation(deferral.receiptNanos()));
   }
 
   private boolean isStale(GroupKey key, Operation operation) {

@@ -56,7 +56,7 @@ final class RangeCall extends Call {
 
   @Override
   boolean awaitsAttempts() {
-    return super.awaitsAttempts() && operation.isWrite();
+    return super.awaitsAttempts() && operation.state.isWrite();
   }
 
   /** The only operation of the call. */
@@ -64,7 +64,11 @@ final class RangeCall extends Call {
     private final RangeRequest message;
 
     private Request(RangeRequest message) {
-      super(message.getSerializedSize(), HeapSizes.estimateBytes(message), /* operationCount= */ 1);
+      super(
+          /* isWrite= */ !message.hasScan(),
+          message.getSerializedSize(),
+          HeapSizes.estimateBytes(message),
+          /* operationCount= */ 1);
       this.message = message;
     }
 
@@ -81,9 +85,9 @@ final class RangeCall extends Call {
     RangeRequest createMessage(long nowNanos, AttemptValidities validities) {
       RangeRequest.Builder attempt =
           message.toBuilder()
-              .setTableId(route.getTableId())
+              .setTableId(state.getRoute().getTableId())
               .setTimeoutMillis(1 + Math.max(0, deadlineNanos - nowNanos) / 1_000_000);
-      if (isWrite()) {
+      if (state.isWrite()) {
         attempt.setValidity(validities.startRequest(this, nowNanos));
       }
       if (tokenBlock != null) {
@@ -91,10 +95,10 @@ final class RangeCall extends Call {
             tokenBlock
                 .startRun(tokenIndex)
                 .addEpochs(tokenEpoch)
-                .setIsFirstAttempt(!hasUnknownAttempt()));
+                .setIsFirstAttempt(!state.hasUnknownAttempt()));
       }
       if (message.getScan().getIsReversed()) {
-        attempt.setRangeKey(route.getStartKey());
+        attempt.setRangeKey(state.getRoute().getStartKey());
       }
       return attempt.build();
     }
@@ -131,11 +135,6 @@ final class RangeCall extends Call {
     @Override
     boolean exceedsDepthLimit() {
       return MessageDepth.exceedsLimit(message);
-    }
-
-    @Override
-    boolean isWrite() {
-      return !message.hasScan();
     }
 
     @Override

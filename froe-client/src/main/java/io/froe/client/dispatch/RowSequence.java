@@ -3,13 +3,13 @@ package io.froe.client.dispatch;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
+import io.froe.client.dispatch.attempt.HoldTrigger;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,11 +23,20 @@ import org.jspecify.annotations.Nullable;
 final class RowSequence {
   private static final int MAX_REQUEST_HEAP_BYTES = 1 << 20;
 
-  private final Consumer<WriteCall.Entry> leaderStarter;
+  /** Takes over each later leader, and continues it on another thread. */
+  interface LeaderStarter {
+    /** {@code hold} is null unless the leader's last attempt was rejected. */
+    void startLeader(WriteCall.Entry leader, @Nullable PendingHold hold);
+  }
+
+  /** What a rejected entry must wait for, once it leads its sequence. */
+  record PendingHold(HoldTrigger trigger, String cause) {}
+
+  private final LeaderStarter leaderStarter;
 
   // Guarded by this.
-  private final NavigableSet<WriteCall.Entry> waitingEntries =
-      new TreeSet<>(Comparator.comparingInt(entry -> entry.index));
+  private final NavigableSet<Member> waitingMembers =
+      new TreeSet<>(Comparator.comparingInt(member -> member.entry.index));
   private long waitingBytes;
   private int activeCount;
   private int followerCount;
@@ -36,17 +45,13 @@ final class RowSequence {
   private int failureCode;
   private @Nullable String failureMessage;
 
-  private RowSequence(Consumer<WriteCall.Entry> leaderStarter) {
+  private RowSequence(LeaderStarter leaderStarter) {
     this.leaderStarter = leaderStarter;
   }
 
-  /**
-   * Returns the first of {@code entries} for each row, and puts the others in sequences.
-   *
-   * @param leaderStarter takes over each later leader, and continues it on another thread
-   */
+  /** Returns the first of {@code entries} for each row, and puts the others in sequences. */
   static List<WriteCall.Entry> selectLeaders(
-      List<WriteCall.Entry> entries, Consumer<WriteCall.Entry> leaderStarter) {
+      List<WriteCall.Entry> entries, LeaderStarter leaderStarter) {
     Map<ByteString, WriteCall.Entry> leadersByRow = Maps.newHashMapWithExpectedSize(entries.size());
     List<WriteCall.Entry> leaders = new ArrayList<>(entries.size());
     List<RowSequence> sequences = new ArrayList<>();
@@ -56,11 +61,13 @@ final class RowSequence {
         leaders.add(entry);
         continue;
       }
-      RowSequence sequence = leader.sequence;
-      if (sequence == null) {
+      RowSequence sequence;
+      if (leader.sequenceMember == null) {
         sequence = new RowSequence(leaderStarter);
         sequences.add(sequence);
         sequence.addEntry(leader);
+      } else {
+        sequence = leader.sequenceMember.getSequence();
       }
       sequence.addEntry(entry);
     }
@@ -68,18 +75,51 @@ final class RowSequence {
     return leaders;
   }
 
+  /** One entry of the sequence. Its owner ends each of its turns by leaving or returning. */
+  final class Member {
+    private final WriteCall.Entry entry;
+    private boolean isFollower;
+    private @Nullable PendingHold pendingHold;
+
+    private Member(WriteCall.Entry entry) {
+      this.entry = entry;
+    }
+
+    RowSequence getSequence() {
+      return RowSequence.this;
+    }
+
+    boolean isFollower() {
+      return isFollower;
+    }
+
+    /** Returns an entry that needs another attempt. */
+    void returnToSequence(@Nullable PendingHold hold) {
+      pendingHold = hold;
+      addWaitingMember(this);
+      endTurn(/* admittingOwner= */ 0);
+    }
+
+    void leaveSequence(boolean hasSucceeded) {
+      endTurn(hasSucceeded ? entry.state.getRoute().getOwner() : 0);
+    }
+
+    void leaveAfterFailure(int code, String message) {
+      addFailure(code, message);
+      leaveSequence(/* hasSucceeded= */ false);
+    }
+  }
+
   /** Appends to {@code request} the entries that share the attempt of {@code leader}. */
   synchronized void startFollowers(WriteCall.Entry leader, List<WriteCall.Entry> request) {
     isLeaderSent = true;
     for (; followerCount > 0; followerCount--) {
-      WriteCall.Entry follower = takeFirst();
-      follower.route = leader.route;
-      follower.schemaVersion = leader.schemaVersion;
-      follower.retryCount = 0;
+      Member follower = takeFirst();
+      follower.entry.state.followLeader(leader.state);
       follower.pendingHold = null;
-      if (follower.startAttempt()) {
+      if (follower.entry.startAttempt()) {
         activeCount++;
-        request.add(follower);
+        request.add(follower.entry);
       }
     }
   }
@@ -89,27 +129,21 @@ final class RowSequence {
     allowsFollowers = false;
   }
 
-  /** Takes back an entry that needs another attempt. */
-  void returnEntry(WriteCall.Entry entry) {
-    addEntry(entry);
-    releaseEntry(entry);
-  }
-
   /**
    * Records the failure of an entry. The later entries share it if it is not about that entry's
    * content, or if the caller may repeat that entry, which would then follow them.
    */
-  synchronized void addFailure(int code, String message) {
+  private synchronized void addFailure(int code, String message) {
     if (code == Code.UNAVAILABLE_VALUE || (!isLeaderSent && code != Code.INVALID_ARGUMENT_VALUE)) {
       failureCode = code;
       failureMessage = message;
     }
   }
 
-  /** Records that no attempt of {@code entry} is running, and starts the next leader if due. */
-  void releaseEntry(WriteCall.Entry entry) {
+  /** Records that one entry has no running attempt, and starts the next leader if due. */
+  private void endTurn(long admittingOwner) {
     List<WriteCall.Entry> endedEntries = new ArrayList<>(0);
-    WriteCall.Entry leader;
+    Member leader;
     int code;
     String message;
     synchronized (this) {
@@ -118,14 +152,14 @@ final class RowSequence {
       }
       code = failureCode;
       message = failureMessage;
-      while (!waitingEntries.isEmpty()
-          && (message != null || waitingEntries.first().isCompleted())) {
-        endedEntries.add(takeFirst());
+      while (!waitingMembers.isEmpty()
+          && (message != null || waitingMembers.first().entry.state.isCompleted())) {
+        endedEntries.add(takeFirst().entry);
       }
-      leader = waitingEntries.isEmpty() ? null : takeLeader();
+      leader = waitingMembers.isEmpty() ? null : takeLeader();
     }
     for (WriteCall.Entry ended : endedEntries) {
-      ended.sequence = null;
+      ended.sequenceMember = null;
       if (message == null) {
         ended.releaseToken();
       } else {
@@ -133,44 +167,50 @@ final class RowSequence {
       }
     }
     if (leader != null) {
-      leader.admittingOwner = entry.hasSucceeded ? entry.route.getOwner() : 0;
-      leaderStarter.accept(leader);
+      leader.entry.admittingOwner = leader.pendingHold == null ? admittingOwner : 0;
+      leaderStarter.startLeader(leader.entry, leader.pendingHold);
     }
   }
 
-  private synchronized void addEntry(WriteCall.Entry entry) {
-    entry.sequence = this;
-    entry.isFollower = true;
-    entry.followerMemoryBytes = 0;
-    entry.followerPayloadBytes = 0;
-    waitingEntries.add(entry);
-    waitingBytes += entry.getMemoryBytes();
+  private void addEntry(WriteCall.Entry entry) {
+    entry.sequenceMember = new Member(entry);
+    addWaitingMember(entry.sequenceMember);
   }
 
-  private WriteCall.Entry takeFirst() {
-    WriteCall.Entry first = waitingEntries.first();
-    waitingEntries.remove(first);
-    waitingBytes -= first.getMemoryBytes();
+  private synchronized void addWaitingMember(Member member) {
+    member.isFollower = true;
+    member.entry.followerMemoryBytes = 0;
+    member.entry.followerPayloadBytes = 0;
+    waitingMembers.add(member);
+    waitingBytes += member.entry.getMemoryBytes();
+  }
+
+  private Member takeFirst() {
+    Member first = waitingMembers.first();
+    waitingMembers.remove(first);
+    waitingBytes -= first.entry.getMemoryBytes();
     return first;
   }
 
   /** The leader's memory includes that of all waiting entries. */
-  private synchronized WriteCall.Entry takeLeader() {
-    WriteCall.Entry leader = takeFirst();
+  private synchronized Member takeLeader() {
+    Member leader = takeFirst();
     leader.isFollower = false;
     isLeaderSent = false;
     activeCount = 1;
     followerCount = 0;
-    long heapBytes = leader.getMemoryBytes();
-    for (WriteCall.Entry follower : waitingEntries) {
-      heapBytes += follower.getMemoryBytes();
-      if (!allowsFollowers || heapBytes > MAX_REQUEST_HEAP_BYTES || follower.exceedsDepthLimit()) {
+    long heapBytes = leader.entry.getMemoryBytes();
+    for (Member follower : waitingMembers) {
+      heapBytes += follower.entry.getMemoryBytes();
+      if (!allowsFollowers
+          || heapBytes > MAX_REQUEST_HEAP_BYTES
+          || follower.entry.exceedsDepthLimit()) {
         break;
       }
       followerCount++;
-      leader.followerPayloadBytes += follower.payloadBytes;
+      leader.entry.followerPayloadBytes += follower.entry.payloadBytes;
     }
-    leader.followerMemoryBytes = waitingBytes;
+    leader.entry.followerMemoryBytes = waitingBytes;
     return leader;
   }
 }

@@ -95,20 +95,21 @@ final class WriteCall extends Call {
     final int index;
 
     /** Null unless the call has another entry for this row. */
-    @Nullable RowSequence sequence;
+    RowSequence.@Nullable Member sequenceMember;
 
-    boolean isFollower;
     int followerPayloadBytes;
 
     /** The server whose buffer has admitted this entry behind an earlier one of its row; or 0. */
     long admittingOwner;
 
-    @Nullable Runnable pendingHold;
-    boolean hasSucceeded;
     private long digest;
 
     private Entry(int index, MutateRowsRequest.Entry message, int entryCount) {
-      super(message.getSerializedSize(), HeapSizes.estimateBytes(message), entryCount);
+      super(
+          /* isWrite= */ true,
+          message.getSerializedSize(),
+          HeapSizes.estimateBytes(message),
+          entryCount);
       this.index = index;
       this.message = message;
     }
@@ -129,18 +130,18 @@ final class WriteCall extends Call {
     }
 
     @Override
-    boolean isWrite() {
-      return true;
-    }
-
-    @Override
     boolean canResend() {
       return super.canResend() || !message.getIdempotency().getToken().isEmpty();
     }
 
     @Override
-    boolean hasRowSequence() {
-      return sequence != null;
+    RowSequence.@Nullable Member findSequenceMember() {
+      return sequenceMember;
+    }
+
+    /** Returns whether the entry is sent only behind an earlier one of its row. */
+    boolean isFollower() {
+      return sequenceMember != null && sequenceMember.isFollower();
     }
 
     @Override
@@ -163,38 +164,14 @@ final class WriteCall extends Call {
       if (markSucceeded()) {
         deliverStatus(Status.getDefaultInstance());
       }
-      hasSucceeded = true;
-      releaseOwnership();
+      if (sequenceMember != null) {
+        sequenceMember.leaveSequence(/* hasSucceeded= */ true);
+      }
     }
 
     /** Returns the payload that this entry and its followers add to a request. */
     long getRequestBytes() {
       return (long) payloadBytes + followerPayloadBytes;
-    }
-
-    @Override
-    void releaseOwnership() {
-      if (sequence != null) {
-        sequence.releaseEntry(this);
-      }
-    }
-
-    @Override
-    void releaseAfterFailure(int code, String cause) {
-      if (sequence != null) {
-        sequence.addFailure(code, cause);
-      }
-      releaseOwnership();
-    }
-
-    @Override
-    void scheduleHold(Runnable hold) {
-      if (sequence == null) {
-        hold.run();
-      } else {
-        pendingHold = hold;
-        sequence.returnEntry(this);
-      }
     }
 
     private void deliverStatus(Status status) {

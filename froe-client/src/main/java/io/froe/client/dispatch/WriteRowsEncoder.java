@@ -27,7 +27,7 @@ final class WriteRowsEncoder {
       if (operation.tokenBlock == null) {
         operation.tokenBlock = block;
         operation.tokenIndex = tokenIndex++;
-        operation.tokenEpoch = operation.route.getEpoch();
+        operation.tokenEpoch = operation.state.getRoute().getEpoch();
       }
     }
   }
@@ -38,7 +38,7 @@ final class WriteRowsEncoder {
     WriteRowsRequest.Builder request =
         WriteRowsRequest.newBuilder()
             .setTableName(entries.get(0).getCall().tableName)
-            .setTableId(entries.get(0).route.getTableId())
+            .setTableId(entries.get(0).state.getRoute().getTableId())
             .setValidity(validity);
     TokenRun.@Nullable Builder run = null;
     TokenSession.@Nullable Block runBlock = null;
@@ -46,7 +46,7 @@ final class WriteRowsEncoder {
     boolean hasRemoteCaller = Iterables.any(entries, entry -> entry.getCall().callerLease != null);
     CompactCellWriter cells = new CompactCellWriter(entries.size());
     for (WriteCall.Entry entry : entries) {
-      if (entry.isFollower) {
+      if (entry.isFollower()) {
         request.addFollowerIndexes(request.getEntriesCount());
       }
       // The owner may have to compare the mutations of a marked retry with its row.
@@ -64,7 +64,7 @@ final class WriteRowsEncoder {
           request.addTokens(run);
         }
         run = block == null ? TokenRun.newBuilder() : block.startRun(entry.tokenIndex);
-        run.setIsFirstAttempt(!entry.hasUnknownAttempt());
+        run.setIsFirstAttempt(!entry.state.hasUnknownAttempt());
         runBlock = block;
       }
       run.addEpochs(entry.tokenEpoch);

@@ -61,7 +61,7 @@ final class WriteCallTest {
     WriteCall call =
         createCall(1, new RemoteCaller(new CallerLease(new SilentConnection()), () -> true));
     WriteCall.Entry entry = call.listPendingEntries().get(0);
-    entry.extensionNanos = TIMEOUT_NANOS;
+    call.memoryBytes = 100 << 20; // Extends the lease, which no ping has renewed.
     AttemptValidities validities = new AttemptValidities(/* ownerIncarnation= */ 1, TIMEOUT_NANOS);
 
     assertThat(validities.startBatch(List.of(entry), 0).getTimeoutsMillisList()).containsExactly(0);

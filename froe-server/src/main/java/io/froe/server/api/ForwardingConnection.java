@@ -1,6 +1,6 @@
 package io.froe.server.api;
 
-import io.froe.client.dispatch.OwnerConnection;
+import io.froe.client.dispatch.connection.OwnerConnection;
 import io.froe.log.write.LogWriter;
 import io.froe.protocol.AttemptValidity;
 import io.froe.protocol.AwaitRangeRequest;

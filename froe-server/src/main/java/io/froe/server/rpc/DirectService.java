@@ -2,8 +2,8 @@ package io.froe.server.rpc;
 
 import static io.froe.transport.UnaryCalls.sendResponse;
 
-import io.froe.client.dispatch.RemoteConnection;
-import io.froe.client.dispatch.SharedStream;
+import io.froe.client.dispatch.connection.RemoteConnection;
+import io.froe.client.dispatch.connection.SharedStream;
 import io.froe.protocol.AwaitRangeRequest;
 import io.froe.protocol.AwaitRangeResponse;
 import io.froe.protocol.DirectServiceGrpc;

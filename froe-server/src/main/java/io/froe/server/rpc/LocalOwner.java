@@ -2,7 +2,7 @@ package io.froe.server.rpc;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.froe.client.dispatch.OwnerConnection;
+import io.froe.client.dispatch.connection.OwnerConnection;
 import io.froe.client.routing.RoutingTable;
 import io.froe.protocol.AttemptValidity;
 import io.froe.protocol.AwaitRangeRequest;

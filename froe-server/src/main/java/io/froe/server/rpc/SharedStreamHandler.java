@@ -1,6 +1,6 @@
 package io.froe.server.rpc;
 
-import io.froe.client.dispatch.SharedStream;
+import io.froe.client.dispatch.connection.SharedStream;
 import io.grpc.SynchronizationContext;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;

@@ -25,7 +25,7 @@ import com.google.rpc.Status;
 import io.froe.client.CellVisitor;
 import io.froe.client.FroeClient;
 import io.froe.client.RowScanner;
-import io.froe.client.dispatch.SharedStream;
+import io.froe.client.dispatch.connection.SharedStream;
 import io.froe.client.status.FroeException;
 import io.froe.simulation.LinkQuality;
 import io.froe.simulation.NetworkFault;

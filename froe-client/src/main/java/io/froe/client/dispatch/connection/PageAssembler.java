@@ -1,4 +1,4 @@
-package io.froe.client.dispatch;
+package io.froe.client.dispatch.connection;
 
 import com.google.protobuf.ByteString;
 import io.froe.protocol.RangeResponse;

@@ -1,4 +1,4 @@
-package io.froe.client.dispatch;
+package io.froe.client.dispatch.connection;
 
 import io.froe.protocol.DirectServiceGrpc;
 import io.froe.protocol.NumberedWrite;

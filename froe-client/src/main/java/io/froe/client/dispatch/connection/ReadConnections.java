@@ -1,4 +1,4 @@
-package io.froe.client.dispatch;
+package io.froe.client.dispatch.connection;
 
 import io.froe.protocol.DirectServiceGrpc;
 import io.froe.protocol.KeyInterval;
@@ -37,7 +37,7 @@ final class ReadConnections {
   private final Connection[] connections;
   private volatile int lastScanIndex;
 
-  ReadConnections(ClientTransport transport, String endpoint, DispatchOptions options) {
+  ReadConnections(ClientTransport transport, String endpoint, ConnectionOptions options) {
     largePageBudget = options.largePageBudget();
     this.transport = transport;
     this.endpoint = endpoint;

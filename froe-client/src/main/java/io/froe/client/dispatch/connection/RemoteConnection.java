@@ -1,4 +1,4 @@
-package io.froe.client.dispatch;
+package io.froe.client.dispatch.connection;
 
 import io.froe.protocol.AwaitRangeRequest;
 import io.froe.protocol.AwaitRangeResponse;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Calls another process. Calls have no gRPC deadline, which would cost a timer on both sides of
- * each: {@link Destination} abandons them.
+ * each: the dispatcher abandons them.
  */
 public final class RemoteConnection implements OwnerConnection {
   private final ClientTransport transport;
@@ -36,11 +36,11 @@ public final class RemoteConnection implements OwnerConnection {
   private final WriteConnections writes;
   private final OwnerClock clock;
 
-  RemoteConnection(
+  public RemoteConnection(
       Environment environment,
       ClientTransport transport,
       String endpoint,
-      DispatchOptions options) {
+      ConnectionOptions options) {
     this.transport = transport;
     this.endpoint = endpoint;
     reads = new ReadConnections(transport, endpoint, options);

@@ -1,4 +1,4 @@
-package io.froe.client.dispatch;
+package io.froe.client.dispatch.connection;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package io.froe.client.dispatch;
+package io.froe.client.dispatch.connection;
 
 import io.froe.protocol.AttemptValidity;
 import io.froe.protocol.GetClockResponse;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Converts this process's monotonic times to lower bounds on those of one server, from the readings
  * in its responses. Thread-safe.
  */
-final class OwnerClock {
+public final class OwnerClock {
   /** Two monotonic clocks may differ in their rates by one part in this many. */
   private static final int DRIFT_DIVISOR = 10;
 
@@ -44,7 +44,7 @@ final class OwnerClock {
   /**
    * Returns a lower bound on the advance of another clock while this one advances by {@code nanos}.
    */
-  static long subtractDrift(long nanos) {
+  public static long subtractDrift(long nanos) {
     return nanos - Math.abs(nanos) / DRIFT_DIVISOR;
   }
 

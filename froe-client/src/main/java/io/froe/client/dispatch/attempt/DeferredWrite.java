@@ -1,10 +1,8 @@
-package io.froe.client.dispatch;
+package io.froe.client.dispatch.attempt;
 
 import io.froe.protocol.Deferral;
-import io.froe.runtime.Environment;
 import io.froe.transport.CallerLease;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,8 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param times has the arrival time of the first deferred attempt, and the last rejection time
  * @param receiptNanos when this process received the last rejection
  */
-record DeferredWrite(long ownerIncarnation, Deferral times, long receiptNanos) {
-  private static final long MIN_DELAY_NANOS = Duration.ofMillis(1).toNanos();
+public record DeferredWrite(long ownerIncarnation, Deferral times, long receiptNanos) {
   private static final long MAX_DELAY_NANOS = Duration.ofMillis(50).toNanos();
 
   /** Other writes wait for this one, so a delay near the whole wait would grow without end. */
@@ -30,23 +27,13 @@ record DeferredWrite(long ownerIncarnation, Deferral times, long receiptNanos) {
   }
 
   /** Returns whether the caller is known to have waited after the last rejection. */
-  boolean isConfirmedBy(@Nullable CallerLease lease) {
+  public boolean isConfirmedBy(@Nullable CallerLease lease) {
     return lease == null || lease.getConfirmedNanos() - receiptNanos >= 0;
   }
 
-  /**
-   * Returns a future that completes when the write may be sent again; never if its caller is gone.
-   */
-  CompletableFuture<Void> awaitResend(Environment environment, @Nullable CallerLease lease) {
-    long waitNanos = times.getRejectionNanos() - times.getArrivalNanos();
-    long delayNanos = Math.min(waitNanos / DELAY_DIVISOR, MAX_DELAY_NANOS);
-    if (lease == null) {
-      return environment.createDelay(Duration.ofNanos(Math.max(delayNanos, MIN_DELAY_NANOS)));
-    }
-    return delayNanos < MIN_DELAY_NANOS
-        ? lease.awaitConfirmation(receiptNanos)
-        : environment
-            .createDelay(Duration.ofNanos(delayNanos))
-            .thenCompose(unused -> lease.awaitConfirmation(receiptNanos));
+  /** Returns the delay before the write is sent again, which grows with its wait. */
+  public long computeResendDelayNanos() {
+    return Math.min(
+        (times.getRejectionNanos() - times.getArrivalNanos()) / DELAY_DIVISOR, MAX_DELAY_NANOS);
   }
 }
