@@ -25,7 +25,7 @@ The first four were rejected by reasoning.
 
 ## Results
 
-One shared VM. Four cores ran two servers of 1.5 GB, three DataNodes and the clients, with the log on HDFS. Each load had 16 calls in flight for 4 s, so the JIT compiler was still busy, and mean log syncs ranged from 1.5 to 10 ms. 43043bed alternated with 6caa28a3; 6d95c1a5 ran before and after them. Figures are rows a second, in thousands.
+One shared VM. Four cores ran two servers of 1.5 GB, three DataNodes and the clients, with the log on HDFS. A separate generator, whose additions had one value, preceded `bench busy-rows`. Each load had 16 calls in flight for 4 s, so the JIT compiler was still busy, and mean log syncs ranged from 1.5 to 10 ms. 43043bed alternated with 6caa28a3; 6d95c1a5 ran before and after them. Figures are rows a second, in thousands.
 
 | load | 6caa28a3 | 6d95c1a5 | 43043bed | this change alone (6cc9de53), one run |
 |---|---|---|---|---|
@@ -39,4 +39,4 @@ One shared VM. Four cores ran two servers of 1.5 GB, three DataNodes and the cli
 
 Deferrals of the nearby writers fell from up to 8 for each row to 0.00. The target, 1.5 times the rate of 6caa28a3, is **missed**: the rates are about equal, and lower for day rows without the distant client. That is this change's bound, since 6caa28a3 has no admission to remove. Single additions wait for log syncs. Before the memtable became columnar, its insertions were 52% of a server's samples for day rows.
 
-The distant client's batches for day rows still took 220 ms, against 70 ms in 6caa28a3. About one entry of each was deferred: both generators counted their timestamps from the same start, so they set the same cells.
+The distant client's batches for day rows still took 220 ms, against 70 ms in 6caa28a3. About one entry of each was deferred. Both generators counted their timestamps from the same start, so they probably set the same cells.
