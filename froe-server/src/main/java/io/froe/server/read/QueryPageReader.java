@@ -13,6 +13,7 @@ import io.froe.protocol.ScanRequest;
 import io.froe.protocol.TableDescriptor;
 import io.froe.protocol.keys.RowKeys;
 import io.froe.runtime.Environment;
+import io.froe.runtime.memory.MemoryUse;
 import io.froe.sql.api.QueryCompiler;
 import io.froe.sql.execution.PageExecution;
 import io.froe.sql.execution.RowBuilder;
@@ -25,6 +26,7 @@ import io.froe.storage.edit.InvalidRequestException;
 import io.froe.storage.range.Range;
 import io.froe.storage.range.state.RangeUnavailableException;
 import io.froe.storage.row.ReadBudget;
+import io.froe.storage.row.RowTooLargeException;
 import io.froe.storage.row.TableSchema;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -85,6 +87,12 @@ final class QueryPageReader implements QueryMeter.Limits {
   public void reserveBytes(long byteCount) {
     try {
       budget.holdFilterBytes(byteCount);
+    } catch (RowTooLargeException e) {
+      throw new QueryException(
+          Code.FAILED_PRECONDITION,
+          "the cells and results of one row of the query exceed budget="
+              + MemoryUse.LARGE_ROWS
+              + " of its owner; select fewer columns or a shorter time, or raise server.memory");
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,5 +1,6 @@
 package io.froe.sql.aggregate;
 
+import io.froe.sql.value.QueryException;
 import io.froe.sql.value.ValueReader;
 import io.froe.sql.value.ValueWriter;
 import java.io.IOException;
@@ -12,6 +13,7 @@ final class VarianceAccumulator implements Accumulator {
   private final boolean isSample;
   private final boolean isDeviation;
   private long count;
+  private boolean hasNonFiniteInput;
   private double mean;
   private double squaredDistanceSum;
 
@@ -22,11 +24,13 @@ final class VarianceAccumulator implements Accumulator {
 
   @Override
   public void addValue(Object value) {
+    hasNonFiniteInput |= !Double.isFinite(((Number) value).doubleValue());
     mergeMoments(1, ((Number) value).doubleValue(), 0);
   }
 
   @Override
   public void writeState(ValueWriter writer) {
+    writer.writeLong(hasNonFiniteInput ? 1 : 0);
     writer.writeLong(count);
     writer.writeDouble(mean);
     writer.writeDouble(squaredDistanceSum);
@@ -34,6 +38,7 @@ final class VarianceAccumulator implements Accumulator {
 
   @Override
   public void mergeState(ValueReader reader) throws IOException {
+    hasNonFiniteInput |= reader.readLong() != 0;
     mergeMoments(reader.readLong(), reader.readDouble(), reader.readDouble());
   }
 
@@ -42,6 +47,12 @@ final class VarianceAccumulator implements Accumulator {
     long divisor = isSample ? count - 1 : count;
     if (divisor <= 0) {
       return null;
+    }
+    if (hasNonFiniteInput) {
+      return Double.NaN;
+    }
+    if (!Double.isFinite(squaredDistanceSum)) {
+      throw QueryException.createEvaluationError("the variance is outside the range of FLOAT64");
     }
     return isDeviation ? Math.sqrt(squaredDistanceSum / divisor) : squaredDistanceSum / divisor;
   }

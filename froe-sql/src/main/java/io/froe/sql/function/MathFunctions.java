@@ -105,13 +105,14 @@ final class MathFunctions {
         name,
         FLOAT64,
         FLOAT64,
-        (Double value) -> {
-          double result = function.applyAsDouble(value);
-          if (isOverflow(result, value, 0)) {
-            throw new ArithmeticException("no finite result for " + value);
-          }
-          return result;
-        });
+        (Double value) -> checkResult(function.applyAsDouble(value), value));
+  }
+
+  private static double checkResult(double result, double argument) {
+    if (isOverflow(result, argument, 0)) {
+      throw new ArithmeticException("no finite result for " + argument);
+    }
+    return result;
   }
 
   private static void addRounding(FunctionCatalog catalog, String name, RoundingMode mode) {
@@ -126,9 +127,11 @@ final class MathFunctions {
               int scale =
                   (int)
                       Longs.constrainToRange(digitCount, -MAX_ROUNDING_DIGITS, MAX_ROUNDING_DIGITS);
-              return Double.isFinite(value)
-                  ? new BigDecimal(value).setScale(scale, mode).doubleValue()
-                  : value;
+              double result =
+                  Double.isFinite(value)
+                      ? new BigDecimal(value).setScale(scale, mode).doubleValue()
+                      : value;
+              return checkResult(result, value);
             }));
   }
 

@@ -6,6 +6,7 @@ import static io.froe.sql.value.SqlType.INT64;
 import static io.froe.sql.value.SqlType.STRING;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.froe.sql.value.QueryException;
@@ -32,7 +33,8 @@ final class StringFunctions {
     catalog.addUnary("LENGTH", BYTES, INT64, (ByteString bytes) -> (long) bytes.size());
     catalog.addUnary("LOWER", STRING, STRING, (String text) -> text.toLowerCase(Locale.ROOT));
     catalog.addUnary("UPPER", STRING, STRING, (String text) -> text.toUpperCase(Locale.ROOT));
-    catalog.addUnary("TRIM", STRING, STRING, String::strip);
+    catalog.addUnary(
+        "TRIM", STRING, STRING, (String text) -> CharMatcher.whitespace().trimFrom(text));
     for (SqlType type : List.of(STRING, BYTES)) {
       List<SqlType> pair = List.of(type, type);
       catalog.addOverload(
