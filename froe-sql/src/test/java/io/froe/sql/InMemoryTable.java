@@ -12,6 +12,7 @@ import io.froe.protocol.keys.RowKeys;
 import io.froe.sql.api.ApiTypes;
 import io.froe.sql.api.ApiValues;
 import io.froe.sql.api.QueryCompiler;
+import io.froe.sql.execution.CellReceiver;
 import io.froe.sql.execution.MergeExecution;
 import io.froe.sql.execution.PageExecution;
 import io.froe.sql.execution.RowBuilder;
@@ -44,6 +45,8 @@ final class InMemoryTable {
   private final TableDescriptor.Builder table = TableDescriptor.newBuilder().setName("tables/t");
   private final NavigableMap<ByteString, Map<ColumnId, Map<Long, byte[]>>> rows =
       new TreeMap<>(RowKeys::compareKeys);
+
+  int rowsPerPage = 2;
 
   /** Has the families m and s, of which s is an aggregate family. */
   InMemoryTable(String... keyFieldNames) {
@@ -146,7 +149,7 @@ final class InMemoryTable {
     ApiTypes.describeColumns(plan.columns());
     MergeExecution merge = new MergeExecution(plan, createMeter(), consumer);
     try {
-      for (List<ByteString> keys : Lists.partition(listKeys(plan.scan()), 2)) {
+      for (List<ByteString> keys : Lists.partition(listKeys(plan.scan()), rowsPerPage)) {
         if (!merge.addPage(readPage(plan, keys))) {
           break;
         }
@@ -182,6 +185,7 @@ final class InMemoryTable {
   ByteString readPage(QueryPlan plan, List<ByteString> keys) {
     PageExecution page = new PageExecution(plan, createMeter());
     RowBuilder builder = page.getRowBuilder();
+    CellReceiver receiver = page.getCellReceiver();
     CellBounds bounds = plan.scan().bounds();
     for (ByteString key : keys) {
       rows.get(key)
@@ -196,12 +200,12 @@ final class InMemoryTable {
                 RowBuilder.UsedColumn usedColumn =
                     builder.findColumn(column.familyId, column.qualifier);
                 if (!timestamps.isEmpty()
-                    && builder.acceptsKey(key)
+                    && receiver.acceptsKey(key)
                     && (plan.scan().needsEveryRow() || usedColumn != null)) {
-                  builder.startColumn(usedColumn);
+                  receiver.startColumn(usedColumn);
                   timestamps.forEach(
                       micros ->
-                          builder.addCell(
+                          receiver.addCell(
                               micros, versions.get(micros), 0, versions.get(micros).length));
                 }
               });

@@ -2,6 +2,7 @@ package io.froe.sql;
 
 import static io.froe.sql.QueryFuzzTest.chooseElement;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.bigtable.admin.v2.Type;
 import com.google.common.collect.ImmutableList;
@@ -16,6 +17,7 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A LIMIT that removes nothing prevents scan narrowing and batches, and must not change a result.
@@ -152,6 +154,66 @@ class OptimizationTest {
           .isEqualTo(
               table.executeQuery(select + "(SELECT * FROM " + source + BARRIER + ")" + clauses));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"time", "time:int64"})
+  void joinedRowsEqualSeparateRows(String lastField) {
+    Random random = new Random(3);
+    InMemoryTable table = new InMemoryTable("site", "device", lastField);
+    table.rowsPerPage = 700;
+    for (int device = 0; device < 6; device++) {
+      for (int index = 0; index < (device < 2 ? 600 : 100); index++) {
+        ByteString key =
+            ByteString.copyFromUtf8("s%d#%d#%08d".formatted(device / 3, device, index));
+        int irregularity = device < 2 ? -1 : random.nextInt(20);
+        long micros =
+            1_000_000L * (device % 2 == 0 ? 1000 - index : index)
+                + (irregularity == 0 ? random.nextInt(-2, 3) * 1_000_000L : 0);
+        table.putCell(
+            key,
+            "m",
+            irregularity == 1 ? "a" : "i",
+            micros,
+            Longs.toByteArray(random.nextInt(100)));
+        table.putCell(
+            key,
+            "m",
+            irregularity == 2 ? "i" : "x",
+            irregularity == 2 || irregularity == 3 ? micros - 1_000_000 : micros,
+            new byte[irregularity == 4 ? 1 : Long.BYTES]);
+        table.putCell(key, "s", "n", micros, Longs.toByteArray(index));
+      }
+    }
+    for (String columns : List.of("site", "device", "time", "_key", "1")) {
+      for (String condition : List.of("TRUE", "device != '4'", "m['x'] IS NOT NULL")) {
+        for (String query :
+            List.of(
+                "SELECT * FROM %s",
+                "SELECT k, TIMESTAMP_TRUNC(_timestamp, MINUTE), COUNT(*), SUM(TO_INT64(m['i']) * n), MAX_BY(_timestamp, _timestamp) FROM %s GROUP BY 1, 2 ORDER BY 1, 2")) {
+          String source =
+              "UNPACK((SELECT "
+                  + columns
+                  + " AS k, m, s['n'] AS n FROM t(with_history => TRUE) WHERE "
+                  + condition;
+          assertThat(table.executeQuery(query.formatted(source + "))")))
+              .as(query, source)
+              .isEqualTo(table.executeQuery(query.formatted(source + BARRIER + "))")));
+        }
+      }
+    }
+  }
+
+  @Test
+  void nonconformingKeyIsNotJoined() {
+    InMemoryTable table = new InMemoryTable("device", "time");
+    table.putCell(ByteString.copyFromUtf8("d#10"), "m", "i", 2, new byte[Long.BYTES]);
+    table.putCell(ByteString.copyFromUtf8("d#2#"), "m", "i", 1, new byte[Long.BYTES]);
+    assertThatThrownBy(
+            () ->
+                table.executeQuery(
+                    "SELECT device FROM UNPACK((SELECT * FROM t(with_history => TRUE)))"))
+        .hasMessageContaining("b'd#2#' does not conform");
   }
 
   private static String createSampleCondition(Random random) {

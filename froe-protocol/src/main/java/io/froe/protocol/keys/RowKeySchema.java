@@ -9,7 +9,9 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A validated {@code row_key_schema}, which decodes row keys into fields. Immutable. */
@@ -149,6 +151,53 @@ public final class RowKeySchema {
       offset = endOffset;
     }
     return offset == text.length() ? values : null;
+  }
+
+  /**
+   * Returns a cheap test that accepts only conforming keys whose first {@code fieldCount} fields
+   * equal those of {@code key}. It may reject some of those, and is not thread-safe.
+   */
+  public Predicate<ByteString> createPrefixMatcher(ByteString key, int fieldCount) {
+    boolean hasFixedLayout =
+        !isOrderedCode
+            && fieldCount < fields.size()
+            && fields.stream().noneMatch(KeyField::isOrderedCode);
+    if (!hasFixedLayout || decodeKey(key) == null) {
+      return otherKey -> false;
+    }
+    String text = key.toString(ISO_8859_1);
+    int offset = 0;
+    for (KeyField field : fields.subList(0, fieldCount)) {
+      offset =
+          (field.isNumeric() ? offset + Long.BYTES : text.indexOf(separator, offset))
+              + separator.length();
+    }
+    int prefixLength = offset;
+    byte[] bytes = key.toByteArray();
+    int checkedLength = bytes.length - (fields.get(fields.size() - 1).isNumeric() ? Long.BYTES : 0);
+    byte[] otherBytes = new byte[bytes.length];
+    return otherKey -> {
+      if (otherKey.size() != bytes.length) {
+        return false;
+      }
+      otherKey.copyTo(otherBytes, 0);
+      for (int index = Math.max(0, Arrays.mismatch(bytes, otherBytes));
+          index < checkedLength;
+          index++) {
+        if (bytes[index] != otherBytes[index]
+            && (index < prefixLength
+                || !isPlainByte(bytes[index])
+                || !isPlainByte(otherBytes[index]))) {
+          return false;
+        }
+      }
+      return true;
+    };
+  }
+
+  /** Exchanging such bytes changes neither the bounds of a key's fields nor their validity. */
+  private boolean isPlainByte(byte value) {
+    return value >= 0 && separator.indexOf(value) < 0;
   }
 
   private static @Nullable ByteString unescapeField(String text) {

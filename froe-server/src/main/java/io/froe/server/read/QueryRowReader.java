@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.froe.client.scan.KeyIntervals;
 import io.froe.protocol.KeyInterval;
 import io.froe.protocol.keys.RowKeys;
+import io.froe.sql.execution.CellReceiver;
 import io.froe.sql.execution.PageExecution;
 import io.froe.sql.execution.RowBuilder;
 import io.froe.sql.plan.TableScan;
@@ -35,6 +36,7 @@ final class QueryRowReader {
   private final ReadBudget budget;
   private final PageExecution execution;
   private final RowBuilder builder;
+  private final CellReceiver receiver;
   private final ReadHints hints;
 
   // By a column's index in its row. Consecutive rows usually have the same instances.
@@ -49,6 +51,7 @@ final class QueryRowReader {
     this.budget = budget;
     this.execution = execution;
     builder = execution.getRowBuilder();
+    receiver = execution.getCellReceiver();
     hints = deriveHints(scan, builder);
   }
 
@@ -79,7 +82,7 @@ final class QueryRowReader {
           return null;
         }
         ByteString key = row.getRow();
-        if (builder.acceptsKey(key)) {
+        if (receiver.acceptsKey(key)) {
           addColumns(cursor);
         }
         if (!execution.finishRow(key) || isPageFull.getAsBoolean()) {
@@ -101,7 +104,7 @@ final class QueryRowReader {
           cachedNames[slot] = name;
           cachedColumns[slot] = builder.findColumn(name.getFamilyId(), name.getQualifier());
         }
-        builder.startColumn(cachedColumns[slot]);
+        receiver.startColumn(cachedColumns[slot]);
       }
       cellCount += run.getCount();
       if (builder.getUsedFamilyIds().isEmpty()) {
@@ -112,7 +115,7 @@ final class QueryRowReader {
   }
 
   private void addRun(CellRun run) {
-    CellHistory history = builder.getHistory();
+    CellHistory history = run.getCount() == 1 ? null : receiver.getHistory();
     if (history != null && history.hasWords() && hasOnlyWords(run)) {
       int startIndex = history.appendEmptyWords(run.getCount());
       run.copyTimestamps(history.getTimestamps(), startIndex);
@@ -122,7 +125,7 @@ final class QueryRowReader {
       }
     } else {
       for (int index = 0; index < run.getCount(); index++) {
-        builder.addCell(
+        receiver.addCell(
             run.getTimestamp(index),
             run.getValueBuffer(),
             run.getValueOffset(index),
@@ -157,11 +160,11 @@ final class QueryRowReader {
 
   private void addCell(Family family, Entry cell, boolean startsColumn) {
     if (startsColumn) {
-      builder.startColumn(builder.findColumn(family.id(), cell.getQualifier()));
+      receiver.startColumn(builder.findColumn(family.id(), cell.getQualifier()));
     }
     cellCount++;
     byte[] value = cell.getValue().toByteArray();
-    builder.addCell(cell.getTimestamp(), value, 0, value.length);
+    receiver.addCell(cell.getTimestamp(), value, 0, value.length);
   }
 
   private static ReadHints deriveHints(TableScan scan, RowBuilder builder) {

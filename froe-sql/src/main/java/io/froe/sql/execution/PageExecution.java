@@ -10,12 +10,14 @@ import io.froe.sql.plan.TableScan;
 import io.froe.sql.value.QueryMeter;
 import io.froe.sql.value.ValueWriter;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Applies the owners' part of a plan to the rows of one page. Not thread-safe. */
 public final class PageExecution {
   private final QueryPlan plan;
   private final QueryMeter meter;
   private final RowBuilder rowBuilder;
+  private final @Nullable RowCoalescer coalescer;
   private final ValueWriter writer;
   private final List<Stage> stages;
   private final long planRetainedBytes;
@@ -26,6 +28,10 @@ public final class PageExecution {
     this.meter = meter;
     TableScan scan = requireNonNull(plan.scan());
     rowBuilder = new RowBuilder(scan, meter);
+    coalescer =
+        scan.mayJoinRows() && !plan.canEndEarly()
+            ? new RowCoalescer(scan, rowBuilder, !plan.needsOrderedPages(), this::processRow)
+            : null;
     writer = new ValueWriter(meter);
     // Only the merging server knows which rows an OFFSET skips.
     List<Operator> operators =
@@ -41,13 +47,24 @@ public final class PageExecution {
     planTemporaryBytes = meter.getTemporaryBytes();
   }
 
-  /** Returns the receiver of the current row's cells. */
+  public CellReceiver getCellReceiver() {
+    return coalescer == null ? rowBuilder : coalescer;
+  }
+
   public RowBuilder getRowBuilder() {
     return rowBuilder;
   }
 
   /** Processes the current row. Returns false if the page alone satisfies the query's LIMIT. */
   public boolean finishRow(ByteString key) {
+    if (coalescer == null) {
+      return processRow(key);
+    }
+    coalescer.finishRow(key);
+    return true;
+  }
+
+  private boolean processRow(ByteString key) {
     Object[] row = rowBuilder.finishRow(key);
     boolean needsMoreRows = row == null || stages.get(0).addRow(row);
     meter.resetTemporaryBytes(planTemporaryBytes);
@@ -61,6 +78,9 @@ public final class PageExecution {
 
   /** Returns the input of {@link MergeExecution#addPage} for the finished rows. */
   public ByteString finishPage() {
+    if (coalescer != null) {
+      coalescer.flushBatch();
+    }
     if (plan.hasPartialAggregate()) {
       stages.forEach(stage -> stage.writeState(writer));
     } else {

@@ -25,11 +25,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Assembles the rows of a {@link TableScan} from cells. It copies all bytes that it keeps. Not
- * thread-safe.
- */
-public final class RowBuilder {
+/** Assembles the rows of a {@link TableScan} from cells. Not thread-safe. */
+public final class RowBuilder implements CellReceiver {
   /** A column that the query uses. */
   public record UsedColumn(int familyIndex, ByteString qualifier, boolean hasIntegerValues) {}
 
@@ -89,14 +86,12 @@ public final class RowBuilder {
         : null;
   }
 
-  /**
-   * Returns false if the operators would remove the row whatever its cells, which the caller may
-   * then skip.
-   */
+  @Override
   public boolean acceptsKey(ByteString key) {
     if (keyConditions.length == 0) {
       return true;
     }
+    long temporaryBytes = meter.getTemporaryBytes();
     try {
       setKey(key);
       return Stages.satisfiesConditions(keyConditions, row);
@@ -105,13 +100,12 @@ public final class RowBuilder {
         return true; // The row may have no cell, or an earlier condition may remove it.
       }
       throw e;
+    } finally {
+      meter.resetTemporaryBytes(temporaryBytes);
     }
   }
 
-  /**
-   * Starts a column that has a cell, in the order of its family's qualifiers. The cells of null are
-   * ignored.
-   */
+  @Override
   public void startColumn(@Nullable UsedColumn nextColumn) {
     hasCell = true;
     column = nextColumn;
@@ -122,15 +116,12 @@ public final class RowBuilder {
     }
   }
 
-  /**
-   * Returns the history of the current column, to which the caller may append instead of calling
-   * {@link #addCell}.
-   */
+  @Override
   public @Nullable CellHistory getHistory() {
     return history;
   }
 
-  /** Adds the next older cell of the column. Without history, a column has one cell. */
+  @Override
   public void addCell(long timestampMicros, byte[] buffer, int valueOffset, int valueLength) {
     if (history != null && valueLength == Long.BYTES) {
       history.appendWord(timestampMicros, ByteBuffer.wrap(buffer).getLong(valueOffset));

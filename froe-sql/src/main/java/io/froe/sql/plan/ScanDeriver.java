@@ -65,6 +65,8 @@ final class ScanDeriver {
   private boolean hasInspectedCells;
 
   private boolean needsEveryRow = true;
+  private boolean hasUnnest;
+  private boolean unpacksRowsDirectly;
 
   ScanDeriver(TableLayout layout) {
     this.layout = layout;
@@ -82,6 +84,7 @@ final class ScanDeriver {
     } else if (operator instanceof Filter filter) {
       filter.conditions().forEach(this::addCondition);
     } else if (operator instanceof Unnest unnest) {
+      hasUnnest = true;
       hasInspectedCells |= usesCells(unnest.array());
       needsEveryRow &= unnest.isOuter() || !isNullWithoutCells(unnest.array());
       origins.addAll(List.of(COMPUTED, COMPUTED));
@@ -113,7 +116,8 @@ final class ScanDeriver {
         keyConditions,
         bounds,
         usage,
-        needsEveryRow);
+        needsEveryRow,
+        unpacksRowsDirectly && !usage.usesColumn(TableLayout.KEY_INDEX));
   }
 
   private CellBounds restrictBounds(CellBounds bounds) {
@@ -183,6 +187,7 @@ final class ScanDeriver {
         IntStream.range(0, types.size())
             .allMatch(index -> types.get(index).isTemporal() == holdsCells(index));
     needsEveryRow &= !unpacksOnlyCells;
+    unpacksRowsDirectly |= unpacksOnlyCells && !hasInspectedCells && !hasUnnest;
     origins.replaceAll(origin -> origin >= layout.getFirstFamilyIndex() ? COMPUTED : origin);
     origins.add(unpacksOnlyCells && !hasInspectedCells ? CELL_TIMESTAMP : COMPUTED);
   }

@@ -8,6 +8,8 @@ import java.util.List;
  *
  * @param intervals disjoint, in scan order
  * @param keyConditions conditions on the table's key columns that every row of the result satisfies
+ * @param mayJoinRows whether the operators see only samples and key fields, and not which row a
+ *     sample is in
  * @param usage the parts of the table's columns that the operators use
  * @param needsEveryRow whether a row matters even if it has no cell in the used columns
  */
@@ -18,4 +20,5 @@ public record TableScan(
     List<Expression> keyConditions,
     CellBounds bounds,
     ColumnUsage usage,
-    boolean needsEveryRow) {}
+    boolean needsEveryRow,
+    boolean mayJoinRows) {}

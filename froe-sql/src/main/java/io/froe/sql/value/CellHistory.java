@@ -97,6 +97,12 @@ public final class CellHistory extends AbstractList<Object> implements RandomAcc
     return timestamps;
   }
 
+  /** Corrects the order of words that were appended oldest first. */
+  public void reverseWords() {
+    Longs.reverse(timestamps, 0, size);
+    Longs.reverse(words, 0, size);
+  }
+
   public boolean hasWords() {
     return values == null;
   }

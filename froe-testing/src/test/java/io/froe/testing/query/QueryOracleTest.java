@@ -40,6 +40,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 final class QueryOracleTest {
   private static final int DEVICE_COUNT = 24;
   private static final int MINUTE_COUNT = 300;
+  private static final int ONE_SAMPLE_ROW_COUNT = 200;
 
   /** In the family recent, the cells of earlier minutes have expired by the time of the queries. */
   private static final int FIRST_RETAINED_MINUTE = 100;
@@ -142,6 +143,19 @@ final class QueryOracleTest {
         simulation.await(
             cluster.getClient().mutateRow(createWrite(deviceIndex, startMinute, random)));
       }
+    }
+    for (int index = 0; index < ONE_SAMPLE_ROW_COUNT; index++) {
+      MutateRowRequest.Builder request =
+          MutateRowRequest.newBuilder()
+              .setTableName(SampleTable.NAME)
+              .setRowKey(SampleTable.formatKey(DEVICE_COUNT + index));
+      int minute = (index % 2 == 0 ? index : ONE_SAMPLE_ROW_COUNT - index) + random.nextInt(6);
+      for (String qualifier : List.of("f", "i")) {
+        request.addMutations(
+            createCell(
+                new CellId(DEVICE_COUNT + index, qualifier, minute), random.nextInt(-20, 40)));
+      }
+      simulation.await(cluster.getClient().mutateRow(request.build()));
     }
     expectedCells
         .keySet()
