@@ -150,7 +150,7 @@ final class QueryMerger {
   private QueryResumeToken createToken() {
     return request
         .startToken(query)
-        .addAllUnreadBounds(fetcher.getUnreadBounds())
+        .addAllUnreadBounds(request.getUnreadBounds(fetcher.getUnconsumedSpans()))
         .setCheckpoint(execution.createCheckpoint())
         .build();
   }

@@ -1,7 +1,6 @@
 package io.froe.server.query;
 
 import com.google.common.collect.Iterables;
-import com.google.protobuf.ByteString;
 import io.froe.client.scan.KeyIntervals;
 import io.froe.protocol.BoundQuery;
 import io.froe.protocol.KeyInterval;
@@ -106,19 +105,20 @@ final class QueryPageFetcher {
     return nextArrival;
   }
 
-  /** Returns the {@code unread_bounds} of a resume token. */
-  List<ByteString> getUnreadBounds() {
-    List<ByteString> bounds = new ArrayList<>();
-    segments.forEach(
-        segment ->
-            addBounds(
-                segment.unconsumedIntervals.get(0),
-                segment.unconsumedIntervals.get(segment.unconsumedIntervals.size() - 1),
-                bounds));
-    if (!unstartedIntervals.isEmpty()) {
-      addBounds(unstartedIntervals.getFirst(), unstartedIntervals.getLast(), bounds);
+  /**
+   * Returns few intervals, in scan order, that contain the unconsumed parts of the constructor's
+   * {@code intervals} and no consumed part. They may also contain keys between those.
+   */
+  List<KeyInterval> getUnconsumedSpans() {
+    List<KeyInterval> spans = new ArrayList<>();
+    for (Segment segment : segments) {
+      List<KeyInterval> intervals = segment.unconsumedIntervals;
+      spans.add(createSpan(intervals.get(0), intervals.get(intervals.size() - 1)));
     }
-    return bounds;
+    if (!unstartedIntervals.isEmpty()) {
+      spans.add(createSpan(unstartedIntervals.getFirst(), unstartedIntervals.getLast()));
+    }
+    return spans;
   }
 
   void cancelPages() {
@@ -126,9 +126,11 @@ final class QueryPageFetcher {
     pendingRequests.forEach(request -> request.cancel(false));
   }
 
-  private void addBounds(KeyInterval first, KeyInterval last, List<ByteString> bounds) {
-    bounds.add((isReversed ? last : first).getStartKey());
-    bounds.add(KeyIntervals.getEndKey(isReversed ? first : last));
+  private KeyInterval createSpan(KeyInterval first, KeyInterval last) {
+    return KeyInterval.newBuilder()
+        .setStartKey((isReversed ? last : first).getStartKey())
+        .setEndKey(KeyIntervals.getEndKey(isReversed ? first : last))
+        .build();
   }
 
   private void advanceSegment(Segment segment) {

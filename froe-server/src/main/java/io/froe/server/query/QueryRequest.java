@@ -27,9 +27,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** An ExecuteQuery request in either of its forms, with its opaque fields parsed. */
 final class QueryRequest {
+  /** A token has an interval for each range that is being read, and later splits divide those. */
+  private static final int MAX_UNREAD_INTERVAL_COUNT = 4 * QueryContext.MAX_PARALLELISM;
+
   private final ExecuteQueryRequest message;
   private final PreparedQuery prepared;
   private final QueryResumeToken token;
@@ -89,13 +93,26 @@ final class QueryRequest {
 
   /** Returns the intervals of {@code plan} that earlier attempts have left. */
   List<KeyInterval> getUnreadIntervals(QueryPlan plan) {
-    List<KeyInterval> intervals = plan.scan() == null ? List.of() : plan.scan().intervals();
+    return clipToToken(plan.scan() == null ? List.of() : plan.scan().intervals());
+  }
+
+  /**
+   * Returns the next token's {@code unread_bounds}. {@code spans} may contain keys that earlier
+   * attempts have read.
+   */
+  List<ByteString> getUnreadBounds(List<KeyInterval> spans) {
+    return clipToToken(spans).stream()
+        .flatMap(span -> Stream.of(span.getStartKey(), span.getEndKey()))
+        .toList();
+  }
+
+  private List<KeyInterval> clipToToken(List<KeyInterval> intervals) {
     if (!isResumed()) {
       return intervals;
     }
     checkRequest(
         token.getUnreadBoundsCount() % 2 == 0
-            && token.getUnreadBoundsCount() / 2 <= QueryContext.MAX_PARALLELISM + 1,
+            && token.getUnreadBoundsCount() / 2 <= MAX_UNREAD_INTERVAL_COUNT,
         "resume_token has invalid bounds");
     List<KeyInterval> unreadIntervals = new ArrayList<>();
     for (List<ByteString> bounds : Lists.partition(token.getUnreadBoundsList(), 2)) {

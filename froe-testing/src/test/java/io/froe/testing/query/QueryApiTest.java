@@ -74,6 +74,46 @@ final class QueryApiTest {
     }
   }
 
+  /** With fewer servers, the second attempt cannot start all intervals that the first has left. */
+  @Test
+  void secondResumptionRepeatsNoRowOfTheFirstAttempt() throws IOException {
+    try (SimulatedCluster cluster =
+        QueryCluster.startCluster(
+            SimulatedCluster.createBuilder(1)
+                .setServerCount(3)
+                .putSetting("query.pages-per-server", "2")
+                .putSetting("balancer.enabled", "false"))) {
+      for (int device = 100; device < 104; device++) {
+        ByteString key = SampleTable.formatKey(device);
+        QueryCluster.moveRange(cluster, key, "server-2");
+        cluster.getAdmin().awaitServing();
+        QueryCluster.splitRange(cluster, key);
+      }
+      cluster.getAdmin().awaitServing();
+      ExecuteQueryRequest.Builder request =
+          prepareQuery(cluster, "SELECT COUNT(*), COUNT(DISTINCT v) FROM " + SAMPLES);
+      LinkQuality delayedLink = LinkQuality.createDelayed(Duration.ofMillis(90));
+      cluster.getNetwork().setLinkQuality("server-0", delayedLink);
+      List<ExecuteQueryResponse> expected = callServer(cluster, 0, request);
+      assertThat(expected).hasSizeGreaterThan(1);
+
+      cluster.getProcess("server-0").crash();
+      cluster.getSimulation().runFor(Duration.ofSeconds(20));
+      cluster.getAdmin().awaitServing();
+      cluster.getNetwork().setLinkQuality("server-1", delayedLink);
+      List<ExecuteQueryResponse> resumed =
+          callServer(
+              cluster, 1, request.setResumeToken(expected.get(0).getResults().getResumeToken()));
+      cluster.getNetwork().healAllLinks();
+
+      assertThat(resumed).hasSizeGreaterThan(1);
+      for (ExecuteQueryResponse response : resumed.subList(0, resumed.size() - 1)) {
+        request.setResumeToken(response.getResults().getResumeToken());
+        assertThat(joinBatches(callServer(cluster, 2, request))).isEqualTo(joinBatches(expected));
+      }
+    }
+  }
+
   @Test
   void preparedQueryExpiresWhenItsColumnsChange() throws IOException {
     try (SimulatedCluster cluster = startCluster()) {

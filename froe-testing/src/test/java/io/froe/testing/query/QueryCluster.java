@@ -3,7 +3,11 @@ package io.froe.testing.query;
 import com.google.bigtable.v2.BigtableGrpc;
 import com.google.bigtable.v2.ExecuteQueryRequest;
 import com.google.bigtable.v2.ExecuteQueryResponse;
+import com.google.protobuf.ByteString;
 import io.froe.client.QueryResult;
+import io.froe.protocol.AdminServiceGrpc;
+import io.froe.protocol.MoveRangeRequest;
+import io.froe.protocol.SplitRangeRequest;
 import io.froe.testing.simulation.SimulatedCluster;
 import io.grpc.CallOptions;
 import io.grpc.stub.ClientCalls;
@@ -49,6 +53,26 @@ final class QueryCluster {
 
   static List<List<Object>> executeQuery(SimulatedCluster cluster, String sql) throws IOException {
     return cluster.getSimulation().await(startQuery(cluster, sql)).rows();
+  }
+
+  static void splitRange(SimulatedCluster cluster, ByteString key) {
+    cluster
+        .getAdmin()
+        .call(
+            AdminServiceGrpc.getSplitRangeMethod(),
+            SplitRangeRequest.newBuilder().setTable(SampleTable.NAME).setSplitKey(key).build());
+  }
+
+  static void moveRange(SimulatedCluster cluster, ByteString key, String server) {
+    cluster
+        .getAdmin()
+        .call(
+            AdminServiceGrpc.getMoveRangeMethod(),
+            MoveRangeRequest.newBuilder()
+                .setTable(SampleTable.NAME)
+                .setRowKey(key)
+                .setServer(server)
+                .build());
   }
 
   /** Calls one server, without retries. */

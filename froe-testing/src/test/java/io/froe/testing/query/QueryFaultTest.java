@@ -6,9 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import io.froe.client.QueryResult;
-import io.froe.protocol.AdminServiceGrpc;
-import io.froe.protocol.MoveRangeRequest;
-import io.froe.protocol.SplitRangeRequest;
 import io.froe.simulation.LinkQuality;
 import io.froe.simulation.SimulatedProcess;
 import io.froe.simulation.Simulation;
@@ -101,21 +98,9 @@ final class QueryFaultTest {
             .setLinkQuality(merger.getHost(), LinkQuality.createDelayed(Duration.ofMillis(20)));
         ByteString key =
             SampleTable.formatKey(simulation.getRandom().nextInt(40) + 40 * (round + 3));
-        cluster
-            .getAdmin()
-            .call(
-                AdminServiceGrpc.getSplitRangeMethod(),
-                SplitRangeRequest.newBuilder().setTable(SampleTable.NAME).setSplitKey(key).build());
+        QueryCluster.splitRange(cluster, key);
         for (String server : cluster.getServerNames()) {
-          cluster
-              .getAdmin()
-              .call(
-                  AdminServiceGrpc.getMoveRangeMethod(),
-                  MoveRangeRequest.newBuilder()
-                      .setTable(SampleTable.NAME)
-                      .setRowKey(key)
-                      .setServer(server)
-                      .build());
+          QueryCluster.moveRange(cluster, key, server);
         }
         cluster.getNetwork().healAllLinks();
       }
