@@ -1,21 +1,23 @@
 package io.froe.cli.transfer;
 
 import com.google.bigtable.v2.MutateRowsRequest;
+import com.google.common.collect.Iterables;
 import io.froe.cli.command.Report;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Skips the footer of a CSV file: the lines after the last row that are invalid as rows, and
  * resemble notes or totals. Such a line is an error if a row follows it, and so is a last line that
- * is valid both ways.
+ * is valid both ways, or a footer whose first line may be a damaged row.
  */
 final class CsvFooterFilter implements RowSource {
   private static final int MAX_FOOTER_RECORD_COUNT = 1000;
-  private static final int SAMPLED_ROW_COUNT = 10_000;
 
   private record InvalidLine(long lineNumber, String message) {}
 
@@ -24,10 +26,16 @@ final class CsvFooterFilter implements RowSource {
   /** The errors since the last row. */
   private final Deque<InvalidLine> invalidLines = new ArrayDeque<>();
 
+  private final RowProfile profile = new RowProfile();
+
+  /** The distinct labels of statistics in the invalid lines. Two of them confirm a footer. */
+  private final Set<String> statisticLabels = new HashSet<>();
+
+  private boolean mayStartWithRow;
   private boolean isReportingErrors;
   private long lineNumber;
   private long rowCount;
-  private boolean hasLabelInRows;
+  private boolean hasEmptyLineBetweenRows;
   private long ambiguousLineNumber;
 
   CsvFooterFilter(CsvRowSource source) {
@@ -49,6 +57,8 @@ final class CsvFooterFilter implements RowSource {
       }
       if (row == null) {
         refuseAmbiguousLine();
+        isReportingErrors =
+            !invalidLines.isEmpty() && mayStartWithRow && statisticLabels.size() < 2;
       } else if (row.getMutationsCount() > 0) {
         recordRow();
       }
@@ -80,8 +90,14 @@ final class CsvFooterFilter implements RowSource {
 
   private void addInvalidLine(String message) {
     isReportingErrors = !resemblesFooter() || invalidLines.size() == MAX_FOOTER_RECORD_COUNT;
+    if (invalidLines.isEmpty()) {
+      mayStartWithRow = !isReportingErrors && mayBeDamagedRow();
+    }
+    if (FooterPatterns.isStatisticLabel(getFirstValue())) {
+      statisticLabels.add(getFirstValue());
+    }
     String hint =
-        isReportingErrors && rowCount > 0
+        (isReportingErrors || mayStartWithRow) && rowCount > 0
             ? ". If the line is in a footer, --footer-lines N skips the last N lines"
             : "";
     invalidLines.add(new InvalidLine(source.getLineNumber(), message + hint));
@@ -90,15 +106,30 @@ final class CsvFooterFilter implements RowSource {
   private boolean resemblesFooter() {
     return rowCount > 0
         && !source.hasTimeAndValue()
-        && !(hasLabelInRows && startsWithLabel())
+        && !(profile.hasLabel(getFirstValueIndex()) && FooterPatterns.isLabel(getFirstValue()))
         && FooterPatterns.resemblesFooter(source.getFields());
   }
 
-  private boolean startsWithLabel() {
-    return source.getFields().stream()
-        .filter(field -> !field.isBlank())
-        .limit(1)
-        .anyMatch(FooterPatterns::isLabel);
+  /** Returns whether the text by which the latest line resembles a footer is plausible data. */
+  private boolean mayBeDamagedRow() {
+    if (source.followsEmptyLine() && !hasEmptyLineBetweenRows) {
+      return false;
+    }
+    String value = getFirstValue();
+    if (FooterPatterns.hasFooterMark(value)) {
+      return FooterPatterns.isAmbiguousLabel(value);
+    }
+    int columnIndex = getFirstValueIndex();
+    int minWordCount = columnIndex == 0 ? FooterPatterns.countWords(value) : 2;
+    return profile.getMaxWordCount(columnIndex) >= minWordCount;
+  }
+
+  private String getFirstValue() {
+    return source.getFields().get(getFirstValueIndex());
+  }
+
+  private int getFirstValueIndex() {
+    return Math.max(0, Iterables.indexOf(source.getFields(), field -> !field.isBlank()));
   }
 
   private void recordRow() {
@@ -108,7 +139,8 @@ final class CsvFooterFilter implements RowSource {
             && resemblesFooter();
     if (!mayBeFooter) {
       ambiguousLineNumber = 0;
-      hasLabelInRows |= rowCount++ < SAMPLED_ROW_COUNT && startsWithLabel();
+      hasEmptyLineBetweenRows |= rowCount++ > 0 && source.followsEmptyLine();
+      profile.addRow(source.getFields());
     } else if (ambiguousLineNumber == 0) {
       ambiguousLineNumber = lineNumber;
     }

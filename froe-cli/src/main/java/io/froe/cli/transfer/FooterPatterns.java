@@ -14,14 +14,25 @@ final class FooterPatterns {
           "(?iu)((grand |sub)?total[es]?|sum|summe|gesamt|gesamtsumme|somme|totaal):?"
               + "|(exported|generated|printed|downloaded) (at|by|on|from|with)\\b.*|# .*");
 
+  /** The labels that also name a person, a device or a metric. */
+  private static final Pattern AMBIGUOUS_LABEL =
+      Pattern.compile("(?i)(min|max)(imum|\\.)?|median|count|source|trailer");
+
+  private static final Pattern STATISTIC_LABEL =
+      Pattern.compile(
+          AMBIGUOUS_LABEL.pattern()
+              + "|average|avg\\.?|mean|mittelwert|durchschnitt|moyenne|st(d|andard)?\\.? ?dev(iation|\\.)?");
+
   /** The first of several values. */
   private static final Pattern LABEL =
       Pattern.compile(
           DISTINCT_LABEL.pattern()
-              + "|average|avg|mean|median|min(imum)?|max(imum)?|mittelwert|durchschnitt|moyenne|anzahl"
-              + "|(total |number of )?(rows|records|lines|samples|readings|entries)|((row|record|line) )?count"
-              + "|exported|generated|printed|created( at| by| on)?"
-              + "|(export|report) (date|time)|source|notes?|checksum|trailer|\\p{L}[\\p{L} .]*:");
+              + "|"
+              + STATISTIC_LABEL.pattern()
+              + "|(total|sum|summe|gesamt|number of) (\\p{L}+|\\(.*\\))|(row|record|line) count"
+              + "|exported|generated|printed|created( at| by| on)?|notes?|checksum"
+              + "|anzahl|rows|records|lines|samples|readings|entries"
+              + "|(export|report) (date|time)|\\p{L}[\\p{L} .]*:");
 
   /** A comment or a horizontal rule, which may contain any delimiter. */
   private static final Pattern COMMENT = Pattern.compile("(?s)(#+|//)(\\s.*)?|[-=*_`~]{3,}");
@@ -29,7 +40,7 @@ final class FooterPatterns {
   /** The only value: a note with a symbol or a label, an end mark, or a count. */
   private static final Pattern MARKED_NOTE =
       Pattern.compile(
-          "(?is)(#+[\\s\\p{L}]|//|[-=*_]{2}|[*%] |©|\\p{L}[\\p{L} .]*: ).*|page \\d+( of \\d+)?|\\W*(end|eof)\\W*|\\W*\\d+ \\p{L}+\\W*");
+          "(?is)(#+[\\s\\p{L}]|//|[-=*_]{2}|[*%] |©|\\p{L}[\\p{L} .]*: ).*|page \\d+( of \\d+)?|\\W*(end( of \\p{L}+)?|eof)\\W*|\\W*\\d+ \\p{L}+\\W*");
 
   /** Occurs in a row with another delimiter, but not in a sentence. */
   private static final Pattern UNPADDED_DELIMITER =
@@ -47,6 +58,23 @@ final class FooterPatterns {
   /** Returns whether {@code value} can be the first of a footer line's values. */
   static boolean isLabel(String value) {
     return LABEL.matcher(value.strip()).matches() || COMMENT.matcher(value.strip()).matches();
+  }
+
+  static boolean isAmbiguousLabel(String value) {
+    return AMBIGUOUS_LABEL.matcher(value.strip()).matches();
+  }
+
+  static boolean isStatisticLabel(String value) {
+    return STATISTIC_LABEL.matcher(value.strip()).matches();
+  }
+
+  /** Returns whether {@code value} has a label or a symbol of a footer. */
+  static boolean hasFooterMark(String value) {
+    return isLabel(value) || MARKED_NOTE.matcher(value.strip()).matches();
+  }
+
+  static int countWords(String text) {
+    return (int) TOKENS.splitToStream(text).filter(WORD.asMatchPredicate()).count();
   }
 
   static boolean resemblesFooter(List<String> fields) {
@@ -75,7 +103,7 @@ final class FooterPatterns {
 
   private static boolean isSentence(String text) {
     List<String> tokens = TOKENS.splitToList(text);
-    long wordCount = tokens.stream().filter(WORD.asMatchPredicate()).count();
+    int wordCount = countWords(text);
     return wordCount >= 2 && 2 * wordCount > tokens.size() && !endsWithSample(tokens);
   }
 

@@ -43,7 +43,8 @@ final class SeriesOrder {
       long stepMicros = localMicros - lastLocalMicros;
       Steps steps = stepMicros == 0 ? repeats : stepMicros > 0 ? increases : decreases;
       steps.count++;
-      totalStepMicros += Math.abs(stepMicros);
+      // The limit keeps one outage of the device from dominating the mean.
+      totalStepMicros += Math.min(Math.abs(stepMicros), interval.lengthMicros());
       if (isAmbiguous && interval.containsLocalMicros(lastLocalMicros)) {
         steps.lineNumber = lineNumber;
         steps.lengthMicros = Math.abs(stepMicros);
@@ -74,7 +75,8 @@ final class SeriesOrder {
             && !interval.containsLocalMicros(lastLocalMicros);
     return transition.count == 1
             && transition.fitsTransition()
-            && (spansInterval || (hasOneSource && fitsSamplingRate(transition)))
+            && (spansInterval || hasOneSource)
+            && fitsSamplingRate(transition)
         ? Optional.of((lineNumber >= transition.lineNumber) == isAscending)
         : Optional.empty();
   }

@@ -27,6 +27,12 @@ final class CsvFooterTest extends ImportFixture {
         "# checksum 7f3a\n\n",
         "-----;-----;-----\nTotal;;415,5\nAverage;;207,75\n",
         ";Summe;415,5\n",
+        "Average;;207,75\n",
+        "Min;;204,5\nMax;;211,0\n",
+        "\nMax;;211,0\n",
+        "Min.;;204,5\nMax.;;211,0\nStd. dev.;;3,25\n",
+        "Total volume;;415,5\n",
+        "Sum (m³);;415,5\n",
         "\nExported at;2025-02-17 08:00\nRows:;2\n",
         "Stand: 17.02.2025 08:00\n",
         "\"Values are provisional;\nsee the manual\";;\n",
@@ -83,6 +89,37 @@ final class CsvFooterTest extends ImportFixture {
         .withMessageContaining("--footer-lines 0");
     assertThat(readCsv(ROWS + footer, "--footer-lines=0")).hasSize(3);
     assertThat(readCsv(ROWS + footer, "--footer-lines=1")).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "name,age,city\nAnna,28,Graz\nBen,41,Linz\nMax,30\n",
+        "name,age,city\nAnna,28,Graz\nBen,41,Linz\nMax,30,Wels,Austria\n",
+        "name,age,city\nAnna,28,Graz\nBen,41,Linz\nMax,30\nMax,31\n",
+        "name,age,city\nAnna,28,Graz\nBen,41,Linz\nMax,30\nTotal,99\n",
+        "name,age,city\n\nAnna,28,Graz\n\nBen,41,Linz\n\nMax,30\n",
+        "unit,axles,site\nTruck,3,a\nTractor,2,b\nTrailer,2\n",
+        "site,level,flow\nPump house north,1,2\nWeir,3,4\nPump house so",
+        "device,code,message\nd1,1,Pump started\nd2,2,Pump stopped\n,,The pump has failed\n",
+        "device,metric,value\nd1,total,1\nd2,total,2\n,total,3\n"
+      })
+  void refusesDamagedLastRowThatResemblesFooter(String content) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> readCsv(content))
+        .withMessageContaining("--footer-lines");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "End of report",
+        "Exported by logger",
+        "All levels are provisional",
+        "\nDraft copy"
+      })
+  void skipsNoteBelowRowKeysOfSeveralWords(String footer) throws IOException {
+    assertThat(readCsv("site,level,flow\nPump house north,1,2\nWeir,3,4\n" + footer)).hasSize(4);
   }
 
   @Test
