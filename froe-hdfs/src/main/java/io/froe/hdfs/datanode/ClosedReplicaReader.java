@@ -7,6 +7,7 @@ import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedByInterruptException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -69,6 +70,8 @@ final class ClosedReplicaReader {
               offset + start);
         }
         return true;
+      } catch (ClosedByInterruptException e) {
+        throw e; // The DataNode is shutting down.
       } catch (IOException e) {
         return false;
       }

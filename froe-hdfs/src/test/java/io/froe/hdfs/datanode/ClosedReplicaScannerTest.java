@@ -9,6 +9,7 @@ import io.froe.protocol.DiskStatus;
 import io.froe.runtime.Settings;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -144,6 +145,21 @@ class ClosedReplicaScannerTest implements ClosedReplicaScanner.Dataset {
 
     assertThatThrownBy(() -> scanner.verifyPart(replica, 0, 512))
         .isInstanceOf(ReplicaNotFoundException.class);
+  }
+
+  /** A DataNode that shuts down interrupts its RPC handlers, and still sends their responses. */
+  @Test
+  void doesNotCountAnInterruptAsDamage() throws IOException {
+    ReplicaInfo replica = createReplica(512);
+    assertThat(scanner.verifyPart(replica, 0, 512)).isTrue();
+
+    Thread.currentThread().interrupt();
+    try {
+      assertThatThrownBy(() -> scanner.verifyPart(replica, 0, 512))
+          .isInstanceOf(ClosedByInterruptException.class);
+    } finally {
+      assertThat(Thread.interrupted()).isTrue();
+    }
   }
 
   @Override
