@@ -25,6 +25,7 @@ final class VersionChecker {
               "|",
               ".*\\.supported_versions",
               ".*\\.cluster_version",
+              "froe.CoordinatorMessage.padding",
               "froe.AttemptValidity.confirmation_durations_millis"));
 
   /** Of snapshots, of the mirror and of SSTables. */

@@ -2,20 +2,22 @@ package io.froe.testing.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.froe.coordinator.health.LivenessSettings;
 import java.io.IOException;
 import java.time.Duration;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HungWorkerTest extends StandbyTestBase {
-  @Test
-  void fetchEndsWhenItsWorkerIsFencedAndNotAtItsTimeout() throws IOException {
+  /** No hung server is fenced within liveness.grace-period (10 s) of its start. */
+  @ParameterizedTest
+  @CsvSource({"0,10100", "10,5000"})
+  void fetchEndsWhenItsWorkerIsFencedAndNotAtItsTimeout(int uptimeSeconds, int maxRecoveryMillis)
+      throws IOException {
     startCluster(
         createBuilder()
             .putSetting("standby.group-size", "0")
             .putSetting("split.fetch-timeout", "40s"));
-    // No hung server is fenced within this period after its start.
-    simulation.runFor(cluster.getSettings().get(LivenessSettings.GRACE_PERIOD));
+    simulation.runFor(Duration.ofSeconds(uptimeSeconds));
     table.putRows("row", 200);
     var unused =
         simulation.triggerOnProbe(
@@ -31,6 +33,6 @@ class HungWorkerTest extends StandbyTestBase {
 
     assertThat(countProbe("replay.fetch-failed")).isPositive();
     assertThat(Duration.ofNanos(simulation.getNowNanos() - startNanos))
-        .isLessThan(Duration.ofSeconds(5));
+        .isLessThan(Duration.ofMillis(maxRecoveryMillis));
   }
 }

@@ -209,9 +209,12 @@ class SlowTakeoverTest {
     }
   }
 
-  @Test
-  void replacesTheOnlyServerThatReceivesNoMessages() throws IOException {
-    try (SimulatedCluster cluster = SimulatedCluster.createBuilder(31).startCluster()) {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void replacesTheOnlyServerThatReceivesNoMessages(boolean isFinalized) throws IOException {
+    SimulatedCluster.Builder builder = SimulatedCluster.createBuilder(31);
+    try (SimulatedCluster cluster =
+        (isFinalized ? builder : builder.usePreviousVersion()).startCluster()) {
       SimulatedTable table = cluster.createTable();
       table.putRows("row", 10);
       String owner = table.findOwner("row");
