@@ -57,6 +57,11 @@ public final class ClusterClock {
     expiryOffsetMicros = expiryMicros - environment.getMonotonicNanos() / 1000;
   }
 
+  /** Returns whether {@link #getExpiryMicros} follows a coordinator's time. */
+  public boolean hasExpiryTime() {
+    return expiryOffsetMicros != null;
+  }
+
   /** Returns the time by which max-age rules hide cells: {@link #getMicros}, less such a jump. */
   public long getExpiryMicros() {
     long nowMicros = getMicros();

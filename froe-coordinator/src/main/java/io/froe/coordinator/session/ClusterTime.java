@@ -183,6 +183,7 @@ public final class ClusterTime {
     }
     long unconfirmedMicros =
         offsetMicros.isPresent() ? 0 : (environment.getMonotonicNanos() - startNanos) / 1000;
+    boolean isFirstTime = offsetMicros.isEmpty();
     long stepMicros = offset.getAsLong() - offsetMicros.orElse(offset.getAsLong());
     boolean isStep = Math.abs(stepMicros) > MAX_CLOCK_STEP_MICROS;
     if (offsetMicros.isEmpty() || isStep) {
@@ -205,20 +206,38 @@ public final class ClusterTime {
     if (retentionMicros - recordedMicros >= RECORD_INTERVAL_MICROS) {
       log.appendRecord(CatalogRecord.newBuilder().setRetentionTimeMicros(retentionMicros));
     }
-    boolean hasJumpChanged = updateJump(isStep && !hadRegression ? stepMicros : 0);
+    boolean hasJumpChanged =
+        updateJump(
+            isFirstTime
+                ? findInheritedJumpMicros()
+                : log.getCatalog().getClockJumpMicros()
+                    + (isStep && !hadRegression ? stepMicros : 0));
     boolean hasValidityChanged = hadRegression != hasRegression();
     hadRegression = hasRegression();
     return isStep || hasValidityChanged || hasJumpChanged;
+  }
+
+  /** Includes the steps that no coordinator has observed, as far as there is evidence of them. */
+  private long findInheritedJumpMicros() {
+    long recordedMicros = log.getCatalog().getClockJumpMicros();
+    // An outage only adds to the lag, so a lag below the jump shows a correction.
+    boolean isCorrected =
+        getClusterMicros() - getRetentionMicros() < recordedMicros - RECORD_INTERVAL_MICROS;
+    return sessions.getSessions().stream()
+        .filter(session -> session.heartbeat.getExpiryMicros() != 0)
+        .mapToLong(session -> session.heartbeat.getExpiryMicros() - session.lastMessageNanos / 1000)
+        .map(expiryOffsetMicros -> offsetMicros.getAsLong() - expiryOffsetMicros)
+        .min()
+        .orElse(isCorrected ? 0 : recordedMicros);
   }
 
   /**
    * Records the forward steps that the retention time does not follow, and returns whether their
    * sum has changed. It ends with the lag, so also by {@link #acceptTime}.
    */
-  private boolean updateJump(long stepMicros) {
+  private boolean updateJump(long stepSumMicros) {
     long recordedMicros = log.getCatalog().getClockJumpMicros();
-    long jumpMicros =
-        Math.min(recordedMicros + stepMicros, getClusterMicros() - getRetentionMicros());
+    long jumpMicros = Math.min(stepSumMicros, getClusterMicros() - getRetentionMicros());
     if (jumpMicros <= ClusterClock.MAX_RETENTION_LAG.toNanos() / 1000) {
       jumpMicros = 0;
     }

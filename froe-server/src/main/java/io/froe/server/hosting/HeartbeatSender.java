@@ -78,6 +78,9 @@ final class HeartbeatSender {
             .setLogStallMillis(context.getLog().getStallDuration().toMillis())
             .setScratchStallMillis(scratchStore.getStallDuration().toMillis())
             .setMemoryBytes(context.getMemoryBytes());
+    if (environment.getClusterVersion().isFinalized() && context.getClock().hasExpiryTime()) {
+      heartbeat.setExpiryMicros(context.getClock().getExpiryMicros());
+    }
     ranges.getRanges().forEach(hosted -> addRange(heartbeat, hosted));
     standbys.addReports(heartbeat);
     session.sendHeartbeat(heartbeat.build());

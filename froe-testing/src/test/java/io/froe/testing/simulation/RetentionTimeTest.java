@@ -92,6 +92,34 @@ final class RetentionTimeTest {
   }
 
   @Test
+  void hidesNoCellAfterAJumpDuringATakeover() throws IOException {
+    setClocksWithoutCoordinators(JUMP);
+
+    assertThat(table.readPresence("server-1", "a")).contains(true);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"NONE,90", "POWER_LOSS,900"})
+  void returnsNoExpiredCellAfterACorrectionThatNoCoordinatorObserves(Event event, int jumpSeconds)
+      throws IOException {
+    assertThat(table.awaitCode(table.startRuleChange(Duration.ofSeconds(130)))).isEqualTo(Code.OK);
+    // The outage leaves a retention lag, which must not be taken for the jump.
+    cluster.getNodeNames().forEach(name -> cluster.getProcess(name).crash());
+    simulation.runFor(Duration.ofMinutes(2));
+    cluster.startStoppedNodes();
+    simulation.runFor(Duration.ofSeconds(10));
+    setClocks(Duration.ofSeconds(jumpSeconds), Duration.ZERO);
+    assertThat(table.readPresence("server-1", "a")).contains(false);
+
+    if (event == Event.POWER_LOSS) {
+      cluster.getServerNames().forEach(name -> cluster.getProcess(name).crash());
+    }
+    setClocksWithoutCoordinators(Duration.ZERO);
+
+    assertThat(table.readPresence("server-1", "a")).contains(false);
+  }
+
+  @Test
   void expiresCellsAtTheRightTimeDuringAJump() throws IOException {
     assertThat(table.awaitCode(table.startRuleChange(Duration.ofSeconds(45)))).isEqualTo(Code.OK);
     setClocks(JUMP, Duration.ZERO);
@@ -189,6 +217,16 @@ final class RetentionTimeTest {
         assertThat(table.mutateRow("server-0", "a", mutation)).isEqualTo(Code.OK);
       }
     }
+  }
+
+  private void setClocksWithoutCoordinators(Duration offset) {
+    cluster.getCoordinatorNames().forEach(name -> cluster.getProcess(name).crash());
+    cluster.getNodeNames().forEach(name -> cluster.setClockOffset(name, offset));
+    cluster.startStoppedNodes();
+    simulation.runFor(Duration.ofSeconds(15));
+    // A running server learns the new term's time with its next message.
+    table.moveRange("a", "server-1");
+    table.moveRange("a", "server-2");
   }
 
   private void setClocks(Duration offset, Duration stagger) {
