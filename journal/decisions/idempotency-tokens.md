@@ -35,6 +35,7 @@ With 60,000 writes a second through `IdempotencyTokenInterceptor`, two servers o
 | **Evict the oldest tokens, and raise their horizon** | No client changes. A retry after the shorter retention is refused, and never applied twice. Chosen |
 
 - A token without a start time gets a new creation time in each attempt, so no horizon can refuse it. Only tokens with a start time are evictable, which a prefix of their stored client id shows. 95 bits of the hash remain.
+- The horizon became one marker for each minute, because [a clock correction lowered it](../bugs/evicted-token-applied-twice.md).
 - The first plan forgot that full memory had also bounded the tokens in a log and in data files. Replays, loads and compactions now evict too, but keep the last 10 s of the previous owner.
 - The same load then ran for 150 s at its full rate once the JIT compiler had finished, with 53 to 83 MB of tokens, and all writes were read back. That is one run on four cores.
 - The cost: under eviction, a client whose clock is behind by more than the retention gets `FAILED_PRECONDITION`.

@@ -4,6 +4,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
@@ -100,17 +101,21 @@ final class StandaloneTokens {
    * @return the time after the latest removed token, or 0 if there was none
    */
   long removeOlderTokens(long cutoffSeconds) {
-    return removeOlderTokens(cutoffSeconds, clientId -> true);
+    return removeOlderTokens(cutoffSeconds, clientId -> true, createdSeconds -> {});
   }
 
-  /** Removes only the older tokens whose client id {@code selector} accepts. */
-  long removeOlderTokens(long cutoffSeconds, LongPredicate selector) {
+  /**
+   * Removes only the older tokens whose client id {@code selector} accepts, and passes the creation
+   * time of each to {@code listener}.
+   */
+  long removeOlderTokens(long cutoffSeconds, LongPredicate selector, LongConsumer listener) {
     long horizonSeconds = 0;
     for (int slot = 0; slot < times.length; slot++) {
       if (times[slot] != 0
           && getCreatedSeconds(slot) < cutoffSeconds
           && selector.test(keys[2 * slot])) {
         horizonSeconds = Math.max(horizonSeconds, getCreatedSeconds(slot) + 1);
+        listener.accept(getCreatedSeconds(slot));
         times[slot] = 0;
         tokenCount--;
       }

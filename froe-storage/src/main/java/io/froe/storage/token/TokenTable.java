@@ -6,6 +6,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
@@ -16,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  * The tokens that one range has applied.
  *
  * <p>Invariant: a token that was added is never reported as {@link Status#NEW} again. The table
- * forgets a token only by raising a bound that rejects it: its client's watermark, or the expiry
- * horizon. The invariant therefore does not depend on any clock. Its one exception is {@link
- * #lowerFutureExternalHorizon}.
+ * forgets a token only by raising a bound that rejects it: its client's watermark, the expiry
+ * horizon, or the eviction marker of its minute. The invariant therefore does not depend on any
+ * clock. Its one exception is {@link #lowerFutureExternalHorizon}.
  *
  * <p>Adding and merging are commutative and idempotent, so a table can be rebuilt from log records
  * and data files in any order. Not thread-safe.
@@ -39,13 +40,22 @@ public final class TokenTable {
   /** An evictable token is kept for at least this long. */
   private static final long MIN_RETENTION_SECONDS = 10;
 
+  /**
+   * The client id of an eviction marker: a standalone token whose request number is a minute, and
+   * whose creation time bounds the evicted tokens of that minute. Unlike a horizon, it never has to
+   * be lowered after a clock's correction.
+   */
+  private static final long EVICTION_MARKER_ID = 0x464F_5247_4F54_0000L;
+
+  private static final int SECONDS_PER_MINUTE = 60;
+
   private final Map<Long, ClientHistory> historiesByClient = new HashMap<>();
   private final StandaloneTokens standaloneTokens = new StandaloneTokens();
   private final RecentDeletes recentDeletes = new RecentDeletes();
   private final RecentWrites recentWrites = new RecentWrites();
   private long horizonSeconds;
 
-  /** The horizon of external tokens, which idle clients do not raise. */
+  /** The horizon of external tokens, which idle clients do not raise. At most the other one. */
   private long externalHorizonSeconds;
 
   private boolean isHorizonDirty;
@@ -67,10 +77,18 @@ public final class TokenTable {
     if (findStandaloneSeconds(token) >= 0) {
       return Status.APPLIED;
     }
-    return token.getCreatedSeconds()
-            < (token.isExternal() ? externalHorizonSeconds : horizonSeconds)
+    long tokenHorizonSeconds = token.isExternal() ? externalHorizonSeconds : horizonSeconds;
+    return token.getCreatedSeconds() < tokenHorizonSeconds || mayHaveEvicted(token)
         ? Status.EXPIRED
         : Status.NEW;
+  }
+
+  private boolean mayHaveEvicted(WriteToken token) {
+    long minute = token.getCreatedSeconds() / SECONDS_PER_MINUTE;
+    return token.isExternal()
+        && !token.isRetryMark()
+        && token.getCreatedSeconds()
+            <= standaloneTokens.findCreatedSeconds(EVICTION_MARKER_ID, minute);
   }
 
   /** Returns whether the table has {@code token} with an earlier creation time. */
@@ -169,10 +187,18 @@ public final class TokenTable {
         Math.min(
             standaloneTokens.estimateMedianSeconds(WriteToken::isEvictableClientId) + 1,
             nowSeconds - MIN_RETENTION_SECONDS);
-    long evictedHorizon =
-        standaloneTokens.removeOlderTokens(cutoffSeconds, WriteToken::isEvictableClientId);
-    externalHorizonSeconds = Math.max(externalHorizonSeconds, evictedHorizon);
-    isHorizonDirty |= evictedHorizon > 0;
+    long cutoffMinute = cutoffSeconds / SECONDS_PER_MINUTE;
+    BitSet evictedAgesMinutes = new BitSet();
+    long endSeconds =
+        standaloneTokens.removeOlderTokens(
+            cutoffSeconds,
+            WriteToken::isEvictableClientId,
+            seconds -> evictedAgesMinutes.set((int) (cutoffMinute - seconds / SECONDS_PER_MINUTE)));
+    for (int ageMinutes : evictedAgesMinutes.stream().toArray()) {
+      long minute = cutoffMinute - ageMinutes;
+      long lastSeconds = Math.min((minute + 1) * SECONDS_PER_MINUTE, endSeconds) - 1;
+      standaloneTokens.addToken(EVICTION_MARKER_ID, minute, lastSeconds, /* isDirty= */ true);
+    }
   }
 
   /**
@@ -221,7 +247,6 @@ public final class TokenTable {
     long lastSeconds =
         Longs.max(
             horizonSeconds,
-            externalHorizonSeconds,
             standaloneTokens.getLastCreatedSeconds(),
             recentWrites.getLastSeconds(),
             recentDeletes.getBuckets().getLastCreatedSeconds());
@@ -269,8 +294,7 @@ public final class TokenTable {
         && standaloneTokens.isEmpty()
         && recentDeletes.getBuckets().isEmpty()
         && recentWrites.getLastSeconds() == 0
-        && horizonSeconds == 0
-        && externalHorizonSeconds == 0) {
+        && horizonSeconds == 0) {
       return ByteString.EMPTY;
     }
     ByteString.Output bytes = ByteString.newOutput();

@@ -236,7 +236,7 @@ class RangeTokenTest extends RangeTestBase {
     assertThat(scanValues(range)).isEmpty();
   }
 
-  /** 6,000 tokens exceed the budget. StandbyStoreTest covers a replay. */
+  /** StandbyStoreTest covers a replay. */
   @ParameterizedTest
   @EnumSource(names = {"NONE", "FLUSH_AND_CRASH", "COMPACTION_AND_MOVE", "SPLIT_AND_MERGE"})
   void evictsOldApiTokensInsteadOfRefusingWrites(Transition transition) throws Exception {
@@ -244,17 +244,7 @@ class RangeTokenTest extends RangeTestBase {
     Range range = fixture.createRange();
     WriteToken undatedToken = createExternalToken("a");
     fixture.writeRow(range, "a", undatedToken, addToSum(1));
-    List<WriteToken> tokens = new ArrayList<>();
-    while (tokens.size() < 6000) {
-      MultiRangeWriter batch = new MultiRangeWriter(fixture.getOwner(range).context);
-      for (int index = 0; index < 20; index++) {
-        tokens.add(createExternalToken("a" + tokens.size()).markAsEvictable());
-        assertThat(batch.add(range, toBytes("a"), List.of(addToSum(1)), Iterables.getLast(tokens)))
-            .isEqualTo(WriteOutcome.ACCEPTED);
-      }
-      simulation.await(batch.commit());
-      simulation.runFor(Duration.ofSeconds(1));
-    }
+    List<WriteToken> tokens = exceedTokenBudget(range);
 
     range = applyTransition(range, transition);
 
@@ -266,6 +256,51 @@ class RangeTokenTest extends RangeTestBase {
         .containsExactly(6001L);
     TokenMemory memory = fixture.getOwner(range).context.getTokenMemory();
     assertThat(memory.getUsedBytes()).isLessThan(memory.getMaxBytes());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "FLUSH_AND_CRASH", "COMPACTION_AND_MOVE"})
+  void appliesNoEvictedTokenAgainAfterTheClockStepsBack(Transition transition) throws Exception {
+    fixture.setSetting(MemorySettings.TOKEN_FRACTION, "0.002");
+    Range range = fixture.createRange();
+    List<WriteToken> tokens = exceedTokenBudget(range);
+    range = applyTransition(range, transition);
+
+    fixture.getOwner(range).process.setClockOffset(Duration.ofMinutes(-4));
+
+    for (int index = 0; index < tokens.size() / 2; index += 100) {
+      assertRefusal(range, tokens.get(index), Code.FAILED_PRECONDITION);
+    }
+    retryWrite(range, "b", createRetryMark("b"), setCell(1000, "1"));
+  }
+
+  @Test
+  void acceptsNewTokensAfterAnEvictionUnderClocksThatWereAhead() throws Exception {
+    fixture.setSetting(MemorySettings.TOKEN_FRACTION, "0.002");
+    Range range = fixture.createRange();
+    var unused = exceedTokenBudget(range);
+    fixture.getOwner(range).process.setClockOffset(Duration.ofHours(-1));
+    long nowMicros = fixture.getOwner(range).process.getWallMicros();
+    WriteToken token = WriteToken.fromExternal(toBytes("12345678"), toBytes("b"), nowMicros);
+
+    assertThat(attemptWrite(range, "b", token.markAsEvictable(), setCell(1000, "1")))
+        .isEqualTo(WriteOutcome.ACCEPTED);
+  }
+
+  /** Adds 1 to row {@code a} under each of 6,000 evictable tokens, in 5 minutes. */
+  private List<WriteToken> exceedTokenBudget(Range range) throws Exception {
+    List<WriteToken> tokens = new ArrayList<>();
+    while (tokens.size() < 6000) {
+      MultiRangeWriter batch = new MultiRangeWriter(fixture.getOwner(range).context);
+      for (int index = 0; index < 20; index++) {
+        tokens.add(createExternalToken("a" + tokens.size()).markAsEvictable());
+        assertThat(batch.add(range, toBytes("a"), List.of(addToSum(1)), Iterables.getLast(tokens)))
+            .isEqualTo(WriteOutcome.ACCEPTED);
+      }
+      simulation.await(batch.commit());
+      simulation.runFor(Duration.ofSeconds(1));
+    }
+    return tokens;
   }
 
   @ParameterizedTest
