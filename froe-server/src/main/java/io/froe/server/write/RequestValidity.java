@@ -97,12 +97,10 @@ final class RequestValidity {
         entryIndex < validity.getConfirmationAgesMicrosCount()
             ? validity.getConfirmationAgesMicros(entryIndex)
             : 0;
-    if (ageMicros == 0) {
-      // The resend of a deferred write counts from its arrival, so that it passes any slow link.
-      return (deferral == null ? validity.getStartNanos() : arrivalNanos)
-          + DIRECT_CALLER_LEASE_NANOS;
-    }
-    long confirmedNanos = validity.getStartNanos() - TimeUnit.MICROSECONDS.toNanos(ageMicros);
+    long confirmedNanos =
+        ageMicros == 0
+            ? validity.getStartNanos() + DIRECT_CALLER_LEASE_NANOS
+            : validity.getStartNanos() - TimeUnit.MICROSECONDS.toNanos(ageMicros);
     return deferral != null && deferral.getRejectionNanos() - confirmedNanos > 0
         ? deferral.getRejectionNanos()
         : confirmedNanos;

@@ -269,6 +269,48 @@ final class BusyRowTest {
     assertThat(countDeferrals()).isPositive();
   }
 
+  @Test
+  void ignoresDeferredDeleteOfACrashedFroeClientAfterItsSuccessorsWrite() throws IOException {
+    simulation.await(client.mutateRow(createRequest(ROW, createRowDelete())));
+    simulation.await(startWrite("server-1", ROW, WriteKind.PUT, "first"));
+    abandonWrite(ROW, WriteKind.PUT);
+    simulation.await(startWrite("server-2", ROW, WriteKind.PUT, "second"));
+    network.healAllLinks();
+    cluster.runUntil(() -> countDeferrals() > 0);
+    long previousDeferralCount = countDeferrals();
+    var unused = client.mutateRow(createRequest(ROW, createRowDelete()));
+    cluster.runUntil(() -> countDeferrals() > previousDeferralCount);
+    long callCount = network.getCallCount("WriteRows");
+    network.setLinkQuality("writer", LinkQuality.createDelayed(Duration.ofSeconds(3)));
+    cluster.runUntil(() -> network.getCallCount("WriteRows") > callCount);
+    simulation.runFor(SHORT_DELAY);
+    process.crash();
+    simulation.runFor(Duration.ofSeconds(2));
+
+    simulation.await(startWrite("server-2", ROW, WriteKind.PUT, "last"));
+    simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(readValues(ROW)).containsExactly(ByteString.copyFromUtf8("last"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {800, 1800, 3500})
+  void completesDeleteOfADistantFroeClientBesideOtherWrites(int roundTripMillis)
+      throws IOException {
+    network.setLinkQuality(
+        CLIENT_HOST, LinkQuality.createDelayed(Duration.ofMillis(roundTripMillis)));
+    CompletableFuture<?> delete =
+        cluster.getClient().mutateRow(createRequest(ROW, createRowDelete()));
+    List<CompletableFuture<?>> writes = new ArrayList<>(List.of(delete));
+    while (!delete.isDone()) {
+      writes.add(client.mutateRow(createRequest(ROW, createAdd(1))));
+      simulation.runFor(Duration.ofMillis(50));
+    }
+
+    awaitAll(writes);
+    assertThat(countDeferrals()).isPositive();
+  }
+
   /** Leaves an attempt on the way from server-1, which does not learn that its call has ended. */
   private void abandonWrite(String row, WriteKind kind) {
     network.blockLink("server-1", "server-0");
