@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
 final class Http2Pinger extends Http2FrameListenerDecorator implements CallerLease.Connection {
 
   /** Differs from the payloads of gRPC's own pings. */
-  private static final long PAYLOAD = 0x66726f65;
+  static final long PAYLOAD = 0x66726f65;
 
   private final ChannelHandlerContext context;
   private final Http2ConnectionHandler handler;
