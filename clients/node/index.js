@@ -61,21 +61,32 @@ function wrapTableWrites() {
 /** The generated client sends every attempt. Its own retries resend the same request. */
 function wrapGeneratedClient() {
   const {prototype} = v2.BigtableClient;
-  const {mutateRow, mutateRows} = prototype;
+  wrapUnaryWrite(prototype, 'mutateRow', addToken);
+  wrapUnaryWrite(prototype, 'checkAndMutateRow');
+  wrapUnaryWrite(prototype, 'readModifyWriteRow');
+  wrapUnaryWrite(v2.BigtableTableAdminClient.prototype, 'dropRowRange');
+  const {mutateRows} = prototype;
   Object.assign(prototype, {
-    /** @type {(request?: object, ...rest: object[]) => unknown} */
-    mutateRow(request, ...rest) {
-      const [options, callback] = typeof rest[0] === 'function' ? [{}, ...rest] : rest;
-      return Reflect.apply(mutateRow, this, [
-        addToken(request),
-        addFailureDelay(options),
-        callback,
-      ]);
-    },
     /** @type {typeof mutateRows} */
     mutateRows(request, options) {
       const entries = request?.entries?.map(addToken);
       return mutateRows.call(this, {...request, entries}, addFailureDelay(options));
+    },
+  });
+}
+
+/**
+ * @param {object} prototype of a generated client
+ * @param {string} methodName
+ * @param {(request?: object) => object | undefined} [convertRequest]
+ */
+function wrapUnaryWrite(prototype, methodName, convertRequest = request => request) {
+  const original = Reflect.get(prototype, methodName);
+  Object.assign(prototype, {
+    /** @type {(request?: object, ...rest: object[]) => unknown} */
+    [methodName](request, ...rest) {
+      const [options, callback] = typeof rest[0] === 'function' ? [{}, ...rest] : rest;
+      return original.call(this, convertRequest(request), addFailureDelay(options), callback);
     },
   });
 }

@@ -8,10 +8,12 @@
 
 **Fix.** On the client, which alone knows that the call has ended. A cancelled future of `froe-client` completes only when its attempts are answered or have expired. `AbandonedWriteInterceptor`, a part of `IdempotencyTokenInterceptor` and of `callServer`, reports a write without a server's status 1 s late, and holds reads for that second after a cancellation. [The packages for Python and Node](../decisions/client-token-packages.md) delay such a failure too. A lease that was extended, for a round trip over 100 ms, a call of several megabytes or an expired attempt, can outlast it.
 
+An independent check found two gaps in that fix. The packages delayed only the writes that get tokens, and so no conditional write, increment or drop of rows. `FroeClient.close` ended the delay together with those between retries, so a drop could follow a read after its future had completed. The client now keeps its timers until such calls have ended.
+
 **Open** for Google's clients without that interceptor or package; docs/guarantees.md has the limit. In one attempt, each read counted as a write of its range in `WriteOrder`. The test then passed, but one client that polled a row made a MutateRow for it fail with `UNAVAILABLE` after 2 s in the simulation. The attempt was undone.
 
 Every complete fix has that conflict. The connection can break immediately before any read, and the owner needs a round trip to the writer's client to exclude that. So either reads starve the write, or reads and scans wait for that client and for the write's log sync. The age of the ping at the request's arrival is no usable expiry: it would expire each first write on an idle connection. The write is unacknowledged, no read goes back in time, and it replaces or undoes no later write.
 
-**Test.** `LateRequestTest.ignoresCancelledWriteOfFroeClientAfterALaterReadOfItsRow` and `AbandonedWriteInterceptorTest`. `LateRequestTest.ignoresUnexpiredAttemptAfterALaterReadOfItsRow`, expected to fail, shows the broken connection of a plain client.
+**Test.** `LateRequestTest.ignoresCancelledWriteOfFroeClientAfterALaterReadOfItsRow`, `ignoresDropOfAClosedFroeClientAfterALaterReadOfItsRow`, `AbandonedWriteInterceptorTest`, and the packages' tests. `LateRequestTest.ignoresUnexpiredAttemptAfterALaterReadOfItsRow`, expected to fail, shows the broken connection of a plain client.
 
 **Cost.** Reasoned. With the interceptor, a write whose server dies under it is retried 1 s later.

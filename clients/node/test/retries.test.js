@@ -17,6 +17,8 @@ const CELLS = {f: {q: 'value'}};
 const attemptsByRowKey = new Map();
 /** @type {Map<string, number>} */
 const lastAttemptMillisByRowKey = new Map();
+/** @type {Map<string, number>} */
+const failureMillisByMethod = new Map();
 const server = new grpc.Server();
 /** @type {Bigtable} */
 let client;
@@ -39,6 +41,12 @@ function recordAttempt(writes) {
 /** @type {import('google-gax').grpc.handleUnaryCall<Write, Uint8Array>} */
 function mutateRow(call, callback) {
   callback(recordAttempt([call.request]) < 2 ? {code: UNAVAILABLE} : null, new Uint8Array());
+}
+
+/** @type {import('google-gax').grpc.handleUnaryCall<Buffer, Uint8Array>} */
+function failCall(call, callback) {
+  failureMillisByMethod.set(call.getPath(), performance.now());
+  callback({code: UNAVAILABLE});
 }
 
 /**
@@ -84,6 +92,16 @@ function checkAttempts(rowKeys, expectedTokenCount) {
   assert.equal(tokens.size, expectedTokenCount);
 }
 
+/** @type {[method: string, write: () => Promise<unknown>][]} */
+const TOKENLESS_WRITES = [
+  [
+    '/google.bigtable.v2.Bigtable/CheckAndMutateRow',
+    () => table.row('r').filter({all: true}, {onMatch: [{method: 'delete'}]}),
+  ],
+  ['/google.bigtable.v2.Bigtable/ReadModifyWriteRow', () => table.row('r').increment('f:q')],
+  ['/google.bigtable.admin.v2.BigtableTableAdmin/DropRowRange', () => table.deleteRows('r')],
+];
+
 before(async () => {
   enableIdempotencyTokens(Bigtable);
   const service = '/google.bigtable.v2.Bigtable';
@@ -95,6 +113,9 @@ before(async () => {
     MutateRowsRequest.decode,
     'serverStream',
   );
+  for (const [method] of TOKENLESS_WRITES) {
+    server.register(method, failCall, Buffer.from, bytes => bytes, 'unary');
+  }
   const bindServer = promisify(server.bindAsync.bind(server));
   const port = await bindServer('127.0.0.1:0', grpc.ServerCredentials.createInsecure());
   process.env.BIGTABLE_EMULATOR_HOST = `127.0.0.1:${port}`;
@@ -189,6 +210,14 @@ describe('enableIdempotencyTokens', {concurrency: true}, () => {
 
     assert.ok(performance.now() - Number(lastAttemptMillisByRowKey.get('abandoned')) > 900);
   });
+
+  for (const [method, write] of TOKENLESS_WRITES) {
+    test(`delays the failure of ${method}`, async () => {
+      await assert.rejects(write(), {code: UNAVAILABLE});
+
+      assert.ok(performance.now() - Number(failureMillisByMethod.get(method)) > 900);
+    });
+  }
 
   test('refuses another copy of the library, whose writes would have no tokens', () => {
     assert.throws(() => enableIdempotencyTokens(class extends Bigtable {}), /only one copy/);

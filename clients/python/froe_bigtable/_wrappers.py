@@ -13,6 +13,7 @@ from typing import Any
 from google.cloud.bigtable import data
 from google.cloud.bigtable.data._async._mutate_rows import _MutateRowsOperationAsync
 from google.cloud.bigtable.table import _RetryableMutateRowsWorker
+from google.cloud.bigtable_admin_v2 import BigtableTableAdminAsyncClient, BigtableTableAdminClient
 from google.cloud.bigtable_v2 import (
     BigtableAsyncClient,
     BigtableClient,
@@ -37,8 +38,11 @@ def enable_idempotency_tokens() -> None:
     """
     for client_class in (BigtableClient, BigtableAsyncClient):
         _wrap_method(client_class, "mutate_row", _send_row)
-        _wrap_method(client_class, "mutate_row", delay_unanswered_failure)
         _wrap_method(client_class, "mutate_rows", _send_rows)
+        for name in ("mutate_row", "check_and_mutate_row", "read_modify_write_row"):
+            _wrap_method(client_class, name, delay_unanswered_failure)
+    for admin_class in (BigtableTableAdminClient, BigtableTableAdminAsyncClient):
+        _wrap_method(admin_class, "drop_row_range", delay_unanswered_failure)
     _wrap_method(_RetryableMutateRowsWorker, "__call__", _run_classic_batch)
     _wrap_method(_RetryableMutateRowsWorker, "_do_mutate_retryable_rows", delay_unanswered_failure)
     _wrap_method(data.RowMutationEntry, "_to_pb", _convert_data_entry)

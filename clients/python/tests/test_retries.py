@@ -14,7 +14,8 @@ from google.api_core.exceptions import ServiceUnavailable
 from google.api_core.retry import Retry
 from google.auth.credentials import AnonymousCredentials
 from google.cloud import bigtable_v2
-from google.cloud.bigtable import Client, data
+from google.cloud.bigtable import Client, data, row_filters
+from google.cloud.bigtable.data.read_modify_write_rules import IncrementRule
 from google.protobuf.empty_pb2 import Empty
 from google.protobuf.timestamp_pb2 import Timestamp
 from google.protobuf.unknown_fields import UnknownFieldSet
@@ -87,6 +88,9 @@ class FailingService:
                 {"entries": [{"index": index, "status": {"code": code}}]}
             )
 
+    def fail_call(self, request: bytes, context: grpc.ServicerContext) -> None:
+        context.abort(grpc.StatusCode.UNAVAILABLE, "injected failure")
+
     def check_two_calls(self, write: Callable[[], object], entry_count: int) -> None:
         """Checks that each retry repeats its entries' tokens, and that no two entries share one."""
         start_seconds = int(time.time())
@@ -105,14 +109,20 @@ class FailingService:
 def service(monkeypatch: pytest.MonkeyPatch) -> Iterator[FailingService]:
     enable_idempotency_tokens()
     service = FailingService()
+    failing_handler = grpc.unary_unary_rpc_method_handler(service.fail_call)
+    admin_handler = grpc.method_handlers_generic_handler(
+        "google.bigtable.admin.v2.BigtableTableAdmin", {"DropRowRange": failing_handler}
+    )
     handler = grpc.method_handlers_generic_handler(
         "google.bigtable.v2.Bigtable",
         {
             "MutateRow": grpc.unary_unary_rpc_method_handler(service.mutate_row),
             "MutateRows": grpc.unary_stream_rpc_method_handler(service.mutate_rows),
+            "CheckAndMutateRow": failing_handler,
+            "ReadModifyWriteRow": failing_handler,
         },
     )
-    server = grpc.server(ThreadPoolExecutor(max_workers=1), [handler])
+    server = grpc.server(ThreadPoolExecutor(max_workers=1), [handler, admin_handler])
     port = server.add_insecure_port("127.0.0.1:0")
     monkeypatch.setenv("BIGTABLE_EMULATOR_HOST", f"127.0.0.1:{port}")
     service.client_options["client_options"] = {"api_endpoint": f"127.0.0.1:{port}"}
@@ -123,7 +133,7 @@ def service(monkeypatch: pytest.MonkeyPatch) -> Iterator[FailingService]:
 
 @pytest.fixture
 def classic_table(service: FailingService) -> Any:
-    return Client(**service.client_options).instance("i").table("t")
+    return Client(admin=True, **service.client_options).instance("i").table("t")
 
 
 def create_classic_rows(table: Any) -> list[Any]:
@@ -229,6 +239,38 @@ def test_classic_client_delays_a_failure(classic_table: Any) -> None:
 
     assert statuses == [None] * ENTRY_COUNT
     assert time.monotonic() - start_seconds > MIN_DELAY_SECONDS
+
+
+@pytest.mark.parametrize("method", ["condition", "increment", "drop"])
+def test_classic_client_delays_a_failure_without_a_token(classic_table: Any, method: str) -> None:
+    conditional_row = classic_table.conditional_row(b"row", row_filters.PassAllFilter(True))
+    conditional_row.delete()
+    append_row = classic_table.append_row(b"row")
+    append_row.increment_cell_value("f", "q", 1)
+    write = {
+        "condition": conditional_row.commit,
+        "increment": append_row.commit,
+        "drop": classic_table.truncate,
+    }[method]
+    start_seconds = time.monotonic()
+
+    with pytest.raises(ServiceUnavailable):
+        write()
+
+    assert time.monotonic() - start_seconds > MIN_DELAY_SECONDS
+
+
+def test_async_data_client_delays_a_failed_increment(service: FailingService) -> None:
+    async def increment_cell() -> None:
+        async with data.BigtableDataClientAsync(**service.client_options) as client:
+            start_seconds = time.monotonic()
+
+            with pytest.raises(ServiceUnavailable):
+                await client.get_table("i", "t").read_modify_write_row("r", IncrementRule("f", "q"))
+
+            assert time.monotonic() - start_seconds > MIN_DELAY_SECONDS
+
+    asyncio.run(increment_cell())
 
 
 def test_generated_client_delays_a_failure(service: FailingService) -> None:

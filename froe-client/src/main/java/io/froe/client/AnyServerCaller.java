@@ -16,7 +16,9 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Sends unary calls that any table server can answer to the current source of routes. */
@@ -26,21 +28,22 @@ final class AnyServerCaller {
   private final Environment environment;
   private final ClientTransport transport;
   private final RoutingPoller poller;
-  private final Queue<CompletableFuture<Void>> pendingDelays = new ConcurrentLinkedQueue<>();
-
-  private final ClientInterceptor abandonedWrites =
-      new AbandonedWriteInterceptor(this::createDelay);
+  private final Queue<CompletableFuture<Void>> retryDelays = new ConcurrentLinkedQueue<>();
+  private final Set<CompletableFuture<Void>> pendingCallEnds = ConcurrentHashMap.newKeySet();
+  private final ClientInterceptor abandonedWrites;
 
   AnyServerCaller(Environment environment, ClientTransport transport, RoutingPoller poller) {
     this.environment = environment;
     this.transport = transport;
     this.poller = poller;
+    abandonedWrites = new AbandonedWriteInterceptor(environment::createDelay);
   }
 
   /**
    * Cancelling the returned future cancels the current attempt, and prevents further ones. The
    * future of a change completes only with the status of that attempt.
    */
+  @SuppressWarnings("CollectionUndefinedEquality") // Futures are compared by identity.
   <Q, R> CompletableFuture<R> startCall(
       MethodDescriptor<Q, R> method, Q request, boolean isIdempotent, long deadlineNanos) {
     CompletableFuture<Void> cancellation = new CompletableFuture<>();
@@ -52,8 +55,17 @@ final class AnyServerCaller {
                   return false;
                 })
             : CancellableFutures.createFuture(() -> cancellation.cancel(false));
-    CancellableFutures.copyOutcome(
-        startAttempt(method, request, isIdempotent, deadlineNanos, cancellation), result);
+    // Added first, so that a concurrent close either awaits the call or prevents its attempt.
+    CompletableFuture<Void> callEnd = new CompletableFuture<>();
+    pendingCallEnds.add(callEnd);
+    CompletableFuture<R> outcome =
+        startAttempt(method, request, isIdempotent, deadlineNanos, cancellation);
+    CancellableFutures.copyOutcome(outcome, result);
+    outcome.whenComplete(
+        (response, failure) -> {
+          pendingCallEnds.remove(callEnd);
+          callEnd.complete(null);
+        });
     return result;
   }
 
@@ -85,7 +97,7 @@ final class AnyServerCaller {
               || getRemainingTime(deadlineNanos).compareTo(RETRY_DELAY.multipliedBy(2)) < 0) {
             return CompletableFuture.failedFuture(exception);
           }
-          return createDelay(RETRY_DELAY)
+          return createRetryDelay()
               .thenCompose(
                   unused ->
                       startAttempt(method, request, isIdempotent, deadlineNanos, cancellation));
@@ -94,18 +106,23 @@ final class AnyServerCaller {
 
   QueryScanner createQueryScanner(ExecuteQueryRequest request, long timeoutNanos) {
     return new QueryScanner(
-        environment, transport, poller, () -> createDelay(RETRY_DELAY), request, timeoutNanos);
+        environment, transport, poller, this::createRetryDelay, request, timeoutNanos);
   }
 
-  /** Ends the delays, whose timers a closed environment would never run. */
-  void close() {
-    pendingDelays.forEach(delay -> delay.complete(null));
+  /**
+   * Ends the retry delays, whose timers a closed environment would never run.
+   *
+   * @return a future that completes once no call needs a timer
+   */
+  CompletableFuture<Void> close() {
+    retryDelays.forEach(delay -> delay.complete(null));
+    return CompletableFuture.allOf(pendingCallEnds.toArray(CompletableFuture<?>[]::new));
   }
 
-  private CompletableFuture<Void> createDelay(Duration duration) {
-    CompletableFuture<Void> delay = environment.createDelay(duration);
-    pendingDelays.add(delay);
-    delay.thenRun(() -> pendingDelays.removeIf(CompletableFuture::isDone));
+  private CompletableFuture<Void> createRetryDelay() {
+    CompletableFuture<Void> delay = environment.createDelay(RETRY_DELAY);
+    retryDelays.add(delay);
+    delay.thenRun(() -> retryDelays.removeIf(CompletableFuture::isDone));
     if (poller.isClosed()) {
       delay.complete(null);
     }

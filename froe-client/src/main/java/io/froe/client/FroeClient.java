@@ -141,11 +141,11 @@ public final class FroeClient implements AutoCloseable {
         anyServerCaller,
         () -> {
           poller.close();
-          anyServerCaller.close();
+          CompletableFuture<Void> lastServerCallEnd = anyServerCaller.close();
           CompletableFuture<Void> lastCallEnd = new CompletableFuture<>();
           dispatcher.close(() -> lastCallEnd.complete(null));
           closeTransport.run();
-          lastCallEnd.thenRun(closeEnvironment);
+          lastCallEnd.runAfterBoth(lastServerCallEnd, closeEnvironment);
         },
         settings.get(ClientSettings.TIMEOUT));
   }

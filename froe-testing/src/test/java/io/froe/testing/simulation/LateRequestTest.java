@@ -607,6 +607,27 @@ final class LateRequestTest {
   }
 
   @Test
+  void ignoresDropOfAClosedFroeClientAfterALaterReadOfItsRow() throws IOException {
+    SimulatedProcess process = simulation.createProcess("dropper");
+    List<String> endpoints = cluster.getServerEndpoints().subList(1, 2);
+    FroeClient client =
+        FroeClient.create(process, cluster.getSettings(), network.connect(process), endpoints);
+    DropRowRangeRequest.Builder request = DropRowRangeRequest.newBuilder().setName(NAME);
+    simulation.await(client.dropRowRange(request.setRowKeyPrefix(ROW_KEY.concat(ROW_KEY)).build()));
+    simulation.runFor(SHORT_DELAY.multipliedBy(10));
+    network.blockLink("server-1", "server-0");
+    CompletableFuture<?> drop = client.dropRowRange(request.setRowKeyPrefix(ROW_KEY).build());
+    simulation.runFor(SHORT_DELAY);
+    network.blockLink("dropper", "server-1");
+    drop.cancel(false);
+    client.close();
+    assertThatThrownBy(() -> simulation.await(drop)).hasMessageStartingWith("UNKNOWN");
+    checkState(table.readPresence("server-2", "a").orElseThrow());
+
+    assertRowSurvives(() -> network.unblockLink("server-1", "server-0"));
+  }
+
+  @Test
   void ignoresFamilyDropThatReachesItsServerAfterTheDeadline() throws IOException {
     network.blockLink(CLIENT_HOST, "server-0");
     assertThat(table.awaitCode(startFamilyDrop("server-0", TIMEOUT)))
