@@ -2,7 +2,7 @@
 
 **Found by.** A review of the [footer detection](../decisions/import-footers-and-repeated-hour.md), before its release.
 
-**Symptom.** The import succeeded without a last row that was invalid and resembled a footer: `Max,30` under three columns, a row cut inside a key of several words, or a message without its key. In a series with one late or duplicated sample between 02:00 and 03:00, all samples from that one on got the later occurrence, if the series had no second pass of that hour.
+**Symptom.** The import succeeded without a last row that was invalid and resembled a footer: `Max,30` under three columns, a row cut inside a key of several words, or a message without its key. Conversely, one row with the key `Max` made a total below it count as a row. In a series with one late or duplicated sample between 02:00 and 03:00, all samples from that one on got the later occurrence, if the series had no second pass of that hour.
 
 **Cause.** The footer patterns ignored what the file's rows look like. The step back was compared with the sampling rate only for a series that starts or ends inside the repeated hour.
 

@@ -106,7 +106,7 @@ final class CsvFooterFilter implements RowSource {
   private boolean resemblesFooter() {
     return rowCount > 0
         && !source.hasTimeAndValue()
-        && !(profile.hasLabel(getFirstValueIndex()) && FooterPatterns.isLabel(getFirstValue()))
+        && !profile.hasSimilarLabel(getFirstValueIndex(), getFirstValue())
         && FooterPatterns.resemblesFooter(source.getFields());
   }
 

@@ -2,6 +2,7 @@ package io.froe.cli.transfer;
 
 import com.google.common.base.Splitter;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Pattern;
 
 /** Recognizes the notes and totals that programs write below a table. */
@@ -58,6 +59,16 @@ final class FooterPatterns {
   /** Returns whether {@code value} can be the first of a footer line's values. */
   static boolean isLabel(String value) {
     return LABEL.matcher(value.strip()).matches() || COMMENT.matcher(value.strip()).matches();
+  }
+
+  /** Returns equal results for labels that one column of data may have, such as min and max. */
+  static String classifyLabel(String label) {
+    if (label.strip().endsWith(":")) {
+      return ":";
+    }
+    return isStatisticLabel(label)
+        ? "statistic"
+        : TOKENS.splitToList(label).get(0).toLowerCase(Locale.ROOT);
   }
 
   static boolean isAmbiguousLabel(String value) {

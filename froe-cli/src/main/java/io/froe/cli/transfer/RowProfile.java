@@ -1,6 +1,7 @@
 package io.froe.cli.transfer;
 
-import java.util.BitSet;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,7 +10,7 @@ import java.util.Map;
 final class RowProfile {
   private static final int MAX_SAMPLED_FIELD_COUNT = 100_000;
 
-  private final BitSet labelColumnIndexes = new BitSet();
+  private final SetMultimap<Integer, String> labelKindsByColumnIndex = HashMultimap.create();
   private final Map<Integer, Integer> maxWordCountsByColumnIndex = new HashMap<>();
   private long sampledFieldCount;
 
@@ -23,14 +24,15 @@ final class RowProfile {
       if (field.length() <= FooterPatterns.MAX_LINE_LENGTH) {
         maxWordCountsByColumnIndex.merge(index, FooterPatterns.countWords(field), Math::max);
         if (FooterPatterns.isLabel(field)) {
-          labelColumnIndexes.set(index);
+          labelKindsByColumnIndex.put(index, FooterPatterns.classifyLabel(field));
         }
       }
     }
   }
 
-  boolean hasLabel(int columnIndex) {
-    return labelColumnIndexes.get(columnIndex);
+  boolean hasSimilarLabel(int columnIndex, String value) {
+    return FooterPatterns.isLabel(value)
+        && labelKindsByColumnIndex.containsEntry(columnIndex, FooterPatterns.classifyLabel(value));
   }
 
   int getMaxWordCount(int columnIndex) {

@@ -123,6 +123,14 @@ final class CsvFooterTest extends ImportFixture {
   }
 
   @Test
+  void detectsTotalBelowRowKeyThatIsAnotherLabel() throws IOException {
+    assertThat(readCsv(ROWS + "Max,30\nTotal\n")).hasSize(3);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> readCsv(ROWS + "Max,30\nTotal,72\n"))
+        .withMessageContaining("--footer-lines 0");
+  }
+
+  @Test
   void keepsValidRowsThatResembleFooter() throws IOException {
     assertThat(readCsv(ROWS + "\nTotal,42\nd3,1\n")).hasSize(4);
     assertThat(readCsv(ROWS + "\nPump house north,out of order\n")).hasSize(3);
