@@ -19,7 +19,7 @@
 
 | Wait | Result |
 |---|---|
-| A rejoining JournalNode, for `dfs.qjournal.write-txns.timeout.ms` | The same fault, found by reading: a NameNode with a longer timeout could commit an edit on the acknowledgment of a lost disk. Fixed, with a unit test only |
+| A rejoining JournalNode, for `dfs.qjournal.write-txns.timeout.ms` | The same fault, found by reading: a NameNode with a longer timeout could commit an edit on the acknowledgment of a lost disk. The first fix applied only to such a timeout, but HDFS extends the default too, by any pause of the NameNode. Fixed, with a unit test only |
 | A NameNode on an old disk | It also omitted the read lease. Fixed |
 | The read lease after a seal, also the catalog's | Sound: a sealed log's header is readable, and was used |
 | Attempts and caller leases | Sound: each request carries its expiry, on the owner's clock |

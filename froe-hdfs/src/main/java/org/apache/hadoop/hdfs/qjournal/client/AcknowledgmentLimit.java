@@ -10,7 +10,7 @@ import org.apache.hadoop.thirdparty.com.google.common.util.concurrent.MoreExecut
 /**
  * Bounds the time for which a NameNode counts the acknowledgments of an edit. A JournalNode that
  * has lost its disk waits that long, whatever either of them has for {@code
- * dfs.qjournal.write-txns.timeout.ms}.
+ * dfs.qjournal.write-txns.timeout.ms}. HDFS also extends that timeout by any pause of the NameNode.
  */
 public final class AcknowledgmentLimit {
   /** The default of that key. Raising it needs a new cluster version. */

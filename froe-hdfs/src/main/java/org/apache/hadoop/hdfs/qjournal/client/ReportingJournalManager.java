@@ -3,6 +3,7 @@ package org.apache.hadoop.hdfs.qjournal.client;
 import static com.google.common.base.Preconditions.checkNotNull;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
 import com.google.common.hash.Hashing;
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
@@ -15,7 +16,6 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
 import org.apache.hadoop.conf.Configuration;
-import org.apache.hadoop.hdfs.DFSConfigKeys;
 import org.apache.hadoop.hdfs.qjournal.protocol.QJournalProtocolProtos.NewEpochResponseProto;
 import org.apache.hadoop.hdfs.qjournal.protocol.QJournalProtocolProtos.PrepareRecoveryResponseProto;
 import org.apache.hadoop.hdfs.server.protocol.NamespaceInfo;
@@ -63,26 +63,29 @@ public final class ReportingJournalManager extends QuorumJournalManager {
     return JournalAddresses.parseAddresses(uri, configuration).stream()
         .<AsyncLogger>map(
             address ->
-                new ReportingChannel(configuration, namespace, journalId, nameService, address))
+                new ReportingChannel(
+                    configuration,
+                    namespace,
+                    journalId,
+                    nameService,
+                    address,
+                    Ticker.systemTicker()))
         .toList();
   }
 
-  private static final class ReportingChannel extends IPCLoggerChannel {
+  static class ReportingChannel extends IPCLoggerChannel {
     private final JournalNodeClient extensionClient;
-    private final boolean hasLongWriteTimeout;
+    private final Ticker ticker;
 
     ReportingChannel(
         Configuration configuration,
         NamespaceInfo namespace,
         String journalId,
         String nameService,
-        InetSocketAddress address) {
+        InetSocketAddress address,
+        Ticker ticker) {
       super(configuration, namespace, journalId, nameService, address);
-      hasLongWriteTimeout =
-          configuration.getInt(
-                  DFSConfigKeys.DFS_QJOURNAL_WRITE_TXNS_TIMEOUT_KEY,
-                  DFSConfigKeys.DFS_QJOURNAL_WRITE_TXNS_TIMEOUT_DEFAULT)
-              > AcknowledgmentLimit.MAX.toMillis();
+      this.ticker = ticker;
       extensionClient =
           new JournalNodeClient(
               HostAndPort.fromParts(address.getHostString(), address.getPort()), configuration);
@@ -141,11 +144,9 @@ public final class ReportingJournalManager extends QuorumJournalManager {
       } catch (IOException e) {
         return Futures.immediateFailedFuture(e);
       }
-      Stopwatch sinceSend = Stopwatch.createStarted();
-      ListenableFuture<Void> acknowledgment = super.sendEdits(segmentId, firstId, count, edits);
-      return hasLongWriteTimeout
-          ? AcknowledgmentLimit.rejectIfLate(acknowledgment, sinceSend)
-          : acknowledgment;
+      Stopwatch sinceSend = Stopwatch.createStarted(ticker);
+      return AcknowledgmentLimit.rejectIfLate(
+          super.sendEdits(segmentId, firstId, count, edits), sinceSend);
     }
   }
 }
