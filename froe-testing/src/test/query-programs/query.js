@@ -10,6 +10,7 @@ async function runQueries() {
   }
   const client = new Bigtable({
     projectId: 'froe',
+    // @ts-expect-error A client without credentials contacts no metadata host.
     authClient: new OAuth2Client(),
     metricsEnabled: false,
   });
