@@ -2,7 +2,6 @@ package io.froe.log.seal;
 
 import io.froe.log.LogFileNames;
 import io.froe.log.copy.PrefixCopier;
-import io.froe.log.format.Chunks;
 import io.froe.log.format.FileHeader;
 import io.froe.protocol.SealedLog;
 import io.froe.runtime.Environment;
@@ -73,7 +72,7 @@ public final class LogSealer {
     return context.prefixCopier();
   }
 
-  /** Returns the header of the oldest file of a log that may be in use; empty if it has none. */
+  /** Returns the header of the oldest file of a log that may be in use; empty if it has no file. */
   public Optional<FileHeader> readFirstHeader(String directory) throws IOException {
     OptionalLong number =
         fileStore.listDirectory(directory).stream()
@@ -83,11 +82,7 @@ public final class LogSealer {
       return Optional.empty();
     }
     FencedFile file = new FencedFile(environment, fileStore, directory, number.getAsLong());
-    return file.readClosedFile(
-        reader ->
-            reader.getLength() < Chunks.LENGTH
-                ? Optional.empty()
-                : Optional.of(file.readHeader(reader)));
+    return Optional.of(file.readClosedFile(file::readHeader));
   }
 
   /** Calls {@link #renameDirectory}, then {@link #sealRenamed}. */
