@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +47,11 @@ final class ReplicaClient {
     }
   }
 
-  private record Call(SegmentNode node, SegmentRequest request, CompletableFuture<Reply> result) {}
+  private record Call(
+      SegmentNode node,
+      SegmentRequest request,
+      CompletableFuture<Reply> result,
+      AtomicBoolean hasNewFrame) {}
 
   private final Environment environment;
   private final FrameClient network;
@@ -72,16 +77,22 @@ final class ReplicaClient {
     return responseTimeout;
   }
 
-  /** Cancelling the result closes its connection. */
+  /**
+   * Fails only after a timeout without any frame, so a read completes on a congested link too.
+   * Cancelling the result closes its connection.
+   */
   CompletableFuture<Reply> sendRequest(SegmentNode node, SegmentRequest request) {
-    Call call = new Call(node, request, new CompletableFuture<>());
+    Call call = new Call(node, request, new CompletableFuture<>(), new AtomicBoolean());
     Duration timeout = TIMEOUT.plusNanos(request.getRead().getLength() * NANOS_PER_BYTE);
     Cancellable timer =
-        environment.schedule(
+        environment.scheduleRepeatedly(
             timeout,
-            () ->
+            () -> {
+              if (!call.hasNewFrame.getAndSet(false)) {
                 call.result.completeExceptionally(
-                    new NoResponseException(node, "timeout=" + timeout)));
+                    new NoResponseException(node, "timeout=" + timeout));
+              }
+            });
     call.result.whenComplete((reply, failure) -> timer.cancel());
     takeChannel(node.getEndpoint()).startCall(call);
     return call.result;
@@ -142,6 +153,7 @@ final class ReplicaClient {
         if (call == null) {
           throw new IOException("a frame has arrived without a request");
         }
+        call.hasNewFrame.set(true);
         finishedReply = addFrame(call.request, frame);
         if (missingLength > 0) {
           return;
