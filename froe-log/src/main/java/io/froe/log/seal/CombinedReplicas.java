@@ -36,6 +36,11 @@ final class CombinedReplicas implements ReadableFile {
   }
 
   @Override
+  public int getReplicaCount() {
+    return responses.size();
+  }
+
+  @Override
   public void readFully(long position, byte[] buffer, int offset, int length) throws IOException {
     IOException failure = null;
     int firstIndex = preferredIndex;
@@ -71,6 +76,6 @@ final class CombinedReplicas implements ReadableFile {
   public void close() {}
 
   private long getReplicaLength(int index) {
-    return index < responses.size() ? responses.get(index).report().readableLength() : 0;
+    return responses.get(index).report().readableLength();
   }
 }

@@ -200,7 +200,7 @@ class LogSealerTest {
     log.startWriter();
     log.writeRecords(1, 3000);
     int length = log.hdfs.getFileBytes(getPath(1)).length;
-    for (int replicaIndex = 0; replicaIndex < 3; replicaIndex++) {
+    for (int replicaIndex = 0; replicaIndex < kind.replicaCount; replicaIndex++) {
       log.hdfs.corruptReplica(getPath(1), replicaIndex, length - 600, /* isSilent= */ true);
     }
 

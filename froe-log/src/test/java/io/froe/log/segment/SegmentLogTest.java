@@ -83,6 +83,19 @@ class SegmentLogTest {
   }
 
   @Test
+  void readsAChunkThatOnlyTheLastOfFourRespondingReplicasHasIntact() throws IOException {
+    StorageNode lastNode = crashWithLaggingFirstReplica().get(3);
+    String path = LogFixture.getPath(1);
+    int offset = log.hdfs.getFileBytes(path).length - 100;
+    log.hdfs.corruptReplica(path, 1, offset, /* isSilent= */ true);
+    log.hdfs.corruptReplica(path, 2, offset, /* isSilent= */ true);
+    lastNode.pause();
+    log.simulation.schedule(ofMillis(500), lastNode::restart);
+
+    log.assertRecovered(log.sealLog());
+  }
+
+  @Test
   void neverSealsFromALoneReplicaWhichMayLag() throws IOException {
     List<StorageNode> nodes = crashWithLaggingFirstReplica();
     nodes.subList(1, 4).forEach(StorageNode::destroyDisk);
