@@ -15,9 +15,11 @@ public enum FileOperation {
   FENCE_REPLICA,
   SYNC,
   CLOSE,
-  READ;
+  READ,
+/** A read or an inspection of one replica of a segment. */
+SEGMENT_REQUEST;
 
   boolean needsNameNode() {
-    return this != SYNC && this != READ && this != FENCE_REPLICA;
+    return this != SYNC && this != READ && this != FENCE_REPLICA && this != SEGMENT_REQUEST;
   }
 }

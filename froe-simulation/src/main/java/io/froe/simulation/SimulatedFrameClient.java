@@ -51,7 +51,7 @@ final class SimulatedFrameClient implements FrameClient {
     try {
       SegmentRequest request = SegmentRequest.parseFrom(frames.get(0).duplicate());
       calls.call(
-          request.hasFence() ? FileOperation.FENCE_REPLICA : FileOperation.READ,
+          request.hasFence() ? FileOperation.FENCE_REPLICA : FileOperation.SEGMENT_REQUEST,
           hdfs.segments.findPathOfSegment(request.getSegmentId()).orElse(""),
           () -> {
             connection.sendFrames(frames);

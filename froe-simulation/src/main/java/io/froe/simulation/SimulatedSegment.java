@@ -1,5 +1,7 @@
 package io.froe.simulation;
 
+import java.util.Map;
+import java.util.HashMap;
 import static io.froe.logservice.replica.SegmentFile.PAGE_LENGTH;
 import static io.froe.simulation.StoredFile.CHUNK_BYTES;
 
@@ -23,6 +25,7 @@ final class SimulatedSegment {
   SegmentDescriptor descriptor = SegmentDescriptor.getDefaultInstance();
 
   private final SimulatedHdfs hdfs;
+private final Map<StorageNode, Integer> corruptOffsetsByNode = new HashMap<>();
 
   SimulatedSegment(SimulatedHdfs hdfs, StoredFile marker) {
     this.hdfs = hdfs;
@@ -33,11 +36,11 @@ final class SimulatedSegment {
     return listPipeline().stream().filter(node -> findName(node).isPresent()).toList();
   }
 
-  void corruptReplica(StorageNode node, int offset) throws IOException {
-    node.logService
-        .getDisk()
-        .flipBit(findName(node).orElseThrow().toString(), PAGE_LENGTH + offset);
-  }
+  /** Moves the replica's one corrupt bit to {@code offset}, or repairs it if that is negative. */
+void corruptReplica(StorageNode node, int offset) throws IOException {
+for (int flippedOffset : List.of(corruptOffsetsByNode.getOrDefault(node, -1), offset)) {
+if (flippedOffset >= 0) { node.logService.getDisk().flipBit(findName(node).orElseThrow().toString(), PAGE_LENGTH + flippedOffset); } }
+corruptOffsetsByNode.put(node, offset); }
 
   /** Leaves what the disk held just after it had recorded {@code length}. */
   void rollBackReplica(StorageNode node, int length) throws IOException {

@@ -26,14 +26,14 @@ import org.junit.jupiter.params.provider.MethodSource;
 @ParameterizedClass
 @MethodSource("io.froe.log.LogKind#listTestedKinds")
 class LogSalvagerTest {
-  private final LogKind kind;
+  
 
   private static final String PATH = LogFixture.getPath(1);
 
   private final LogFixture log;
 
   LogSalvagerTest(LogKind kind) {
-    this.kind = kind;
+    
     log = new LogFixture(kind, 1);
   }
 
@@ -53,15 +53,7 @@ class LogSalvagerTest {
   @EnumSource(names = {"IS_CLOSED", "GET_REPLICAS", "OPEN", "READ"})
   void failsOnATransientErrorInsteadOfDiscardingTheFile(FileOperation operation)
       throws IOException {
-    boolean isSegment = kind != LogKind.HDFS_FILES;
-    // The read of a segment fails only after two connections to each replica have.
-    int faultCount = isSegment && operation == FileOperation.READ ? 2 * kind.replicaCount : 1;
-    for (int index = 0; index < faultCount; index++) {
-      log.hdfs.injectFault(
-          isSegment && operation == FileOperation.OPEN ? FileOperation.SEGMENT_METADATA : operation,
-          PATH,
-          FileFault.FAIL_BEFORE);
-    }
+    log.hdfs.injectFault(operation, PATH, FileFault.FAIL_BEFORE);
 
     assertThatIOException().isThrownBy(() -> salvageLog(Set.of()));
 

@@ -1,5 +1,6 @@
 package io.froe.log.seal;
 
+import io.froe.log.format.BatchReader;
 import static io.froe.log.LogFixture.DIRECTORY;
 import static io.froe.log.LogFixture.SEALED_DIRECTORY;
 import static io.froe.log.LogFixture.getPath;
@@ -233,15 +234,11 @@ class LogSealerTest {
         .hasMessageContaining(LogFixture.getSealedPath(2));
   }
 
-  @Test
-  void reportsAFirstFileWithoutAHeader() throws IOException {
-    log.directStore.createDirectories(DIRECTORY);
-    writeFile(getPath(1), new byte[100], 100);
-    LogSealer sealer = new LogSealer(log.writerProcess, log.directStore, log.settings);
+  @Test void reportsAReadPastTheLastChunkAsCorruption() throws IOException {
+writeFile("/short", new byte[100], 100);
+BatchReader reader = new BatchReader(log.directStore.openFile("/short"), "/short", 100);
 
-    assertThatThrownBy(() -> sealer.readFirstHeader(DIRECTORY))
-        .isInstanceOf(CorruptLogException.class);
-  }
+assertThatThrownBy(() -> reader.readHeader(0)).isInstanceOf(CorruptLogException.class); }
 
   @Test
   void announcesClosedFilesBeforeTheFenceEnds() throws IOException {

@@ -239,7 +239,7 @@ class ReplayTest extends RecoveryTestBase {
   void keepsRangesClosedUntilOneReplicaOfACorruptFileIsIntact() throws IOException {
     startCluster(Map.of());
     String path = log.getSealedLog().getExtents(1).getPath();
-    for (int replica = 0; replica < 3; replica++) {
+    for (int replica = 0; replica < cluster.hdfs.getReplicaNodes(path).size(); replica++) {
       cluster.hdfs.corruptReplica(path, replica, 1100, /* isSilent= */ true);
     }
     startRecovery();

@@ -1,5 +1,6 @@
 package io.froe.testing.simulation;
 
+import io.froe.simulation.StorageNode;
 import com.google.common.hash.Hashing;
 import io.froe.runtime.Cancellable;
 import io.froe.simulation.FileFault;
@@ -172,7 +173,9 @@ final class OverlappingFaults {
     }
     remainingProbeFaults--;
     simulation.countProbe("fault.at-probe");
-    int choice = random.nextInt(8);
+    for (StorageNode node : cluster.getHdfs().getNodes()) {
+if (node.getHost().equals(process.getName())) { injectSoon(() -> actions.storage.failDataNode(node)); return; } }
+int choice = random.nextInt(8);
     if (choice < 3) {
       String name = process.getName();
       scheduleRepair(choice == 0 ? actions.crashNode(name) : actions.pauseNode(name));

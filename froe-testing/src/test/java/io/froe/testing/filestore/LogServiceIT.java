@@ -1,5 +1,7 @@
 package io.froe.testing.filestore;
 
+import java.util.Random;
+import io.froe.runtime.Environment;
 import static io.froe.testing.filestore.HdfsFixture.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -103,7 +105,28 @@ class LogServiceIT {
     log.assertRecovered(seal);
   }
 
-  @Test
+  /** Small syncs run on the caller's and the network's thread, and large ones on a pool. */
+@Test void keepsTheOrderOfOverlappingSyncsWhileItsSegmentsLoseReplicas() throws IOException {
+CompletableFuture<Boolean> faults = Environment.submitTask(hdfs.environment.createExecutor("faults", 1), () -> {
+ for (int index = 0; index < 20; index++) {
+  String currentPath = log.getCurrentPath();
+  for (LogReplica replica : hdfs.store.listLogReplicas(currentPath).subList(0, 1 + index % 2)) { replica.fenceReplica(); }
+  Polling.waitUntil("the writer leaves its segment", TIMEOUT, () -> !log.getCurrentPath().equals(currentPath));
+ }
+ return true; });
+Random random = new Random(1);
+while (!faults.isDone()) {
+ for (int index = 0; index < 20; index++) {
+  log.submitRecords(1 << random.nextInt(9));
+  hdfs.environment.sleep(Duration.ofNanos(random.nextInt(1_000_000)));
+ }
+ log.writeRecords(1);
+}
+
+assertThat(faults).isCompleted();
+log.assertRecovered(log.startSeal()); }
+
+@Test
   void waitsForAllReplicasBesideARolledBackAndATruncatedRebootedOne() throws IOException {
     rebootDataNodes();
     files.get(0).rollBackTo(1024);

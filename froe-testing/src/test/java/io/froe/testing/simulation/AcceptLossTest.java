@@ -172,7 +172,7 @@ class AcceptLossTest {
       return;
     }
     int offset = cluster.getHdfs().getFileBytes(path).length / 2;
-    for (int replica = 0; replica < FileStore.REPLICA_COUNT; replica++) {
+    for (int replica = 0; replica < cluster.getHdfs().getReplicaNodes(path).size(); replica++) {
       cluster.getHdfs().corruptReplica(path, replica, offset, /* isSilent= */ true);
     }
   }
