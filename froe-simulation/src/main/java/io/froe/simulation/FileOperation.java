@@ -16,8 +16,8 @@ public enum FileOperation {
   SYNC,
   CLOSE,
   READ,
-/** A read or an inspection of one replica of a segment. */
-SEGMENT_REQUEST;
+  /** A read or an inspection of one replica of a segment. */
+  SEGMENT_REQUEST;
 
   boolean needsNameNode() {
     return this != SYNC && this != READ && this != FENCE_REPLICA && this != SEGMENT_REQUEST;

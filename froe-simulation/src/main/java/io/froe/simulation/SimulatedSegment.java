@@ -1,7 +1,5 @@
 package io.froe.simulation;
 
-import java.util.Map;
-import java.util.HashMap;
 import static io.froe.logservice.replica.SegmentFile.PAGE_LENGTH;
 import static io.froe.simulation.StoredFile.CHUNK_BYTES;
 
@@ -10,7 +8,9 @@ import io.froe.logservice.replica.SegmentFile.LengthRecord;
 import io.froe.logservice.replica.SegmentFileName;
 import io.froe.protocol.SegmentDescriptor;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -25,7 +25,7 @@ final class SimulatedSegment {
   SegmentDescriptor descriptor = SegmentDescriptor.getDefaultInstance();
 
   private final SimulatedHdfs hdfs;
-private final Map<StorageNode, Integer> corruptOffsetsByNode = new HashMap<>();
+  private final Map<StorageNode, Integer> corruptOffsetsByNode = new HashMap<>();
 
   SimulatedSegment(SimulatedHdfs hdfs, StoredFile marker) {
     this.hdfs = hdfs;
@@ -37,10 +37,16 @@ private final Map<StorageNode, Integer> corruptOffsetsByNode = new HashMap<>();
   }
 
   /** Moves the replica's one corrupt bit to {@code offset}, or repairs it if that is negative. */
-void corruptReplica(StorageNode node, int offset) throws IOException {
-for (int flippedOffset : List.of(corruptOffsetsByNode.getOrDefault(node, -1), offset)) {
-if (flippedOffset >= 0) { node.logService.getDisk().flipBit(findName(node).orElseThrow().toString(), PAGE_LENGTH + flippedOffset); } }
-corruptOffsetsByNode.put(node, offset); }
+  void corruptReplica(StorageNode node, int offset) throws IOException {
+    for (int flippedOffset : List.of(corruptOffsetsByNode.getOrDefault(node, -1), offset)) {
+      if (flippedOffset >= 0) {
+        node.logService
+            .getDisk()
+            .flipBit(findName(node).orElseThrow().toString(), PAGE_LENGTH + flippedOffset);
+      }
+    }
+    corruptOffsetsByNode.put(node, offset);
+  }
 
   /** Leaves what the disk held just after it had recorded {@code length}. */
   void rollBackReplica(StorageNode node, int length) throws IOException {

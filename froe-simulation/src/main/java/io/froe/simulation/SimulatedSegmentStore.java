@@ -1,9 +1,9 @@
 package io.froe.simulation;
 
-import io.froe.runtime.filestore.ReadableFile;
 import io.froe.logservice.client.SegmentLogStore;
 import io.froe.runtime.filestore.PipelinedFile;
 import io.froe.runtime.filestore.Quorum;
+import io.froe.runtime.filestore.ReadableFile;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Set;
@@ -39,31 +39,63 @@ final class SimulatedSegmentStore extends SegmentLogStore {
     return new SimulatedSegmentWriter(process, calls, path, segment, content);
   }
 
-  @Override public ReadableFile openFile(String path) throws IOException { return addFaults(path, super.openFile(path)); }
+  @Override
+  public ReadableFile openFile(String path) throws IOException {
+    return addFaults(path, super.openFile(path));
+  }
 
-@Override public ReadableFile openSelfCheckedFile(String path) throws IOException { return addFaults(path, super.openSelfCheckedFile(path)); }
+  @Override
+  public ReadableFile openSelfCheckedFile(String path) throws IOException {
+    return addFaults(path, super.openSelfCheckedFile(path));
+  }
 
-@Override public ReadableFile openFilePrefix(String path, long length) throws IOException {
-ReadableFile file = addFaults(path, super.openFilePrefix(path, length));
-return file instanceof FaultyReader ? calls.call(FileOperation.OPEN, path, () -> file) : file; }
+  @Override
+  public ReadableFile openFilePrefix(String path, long length) throws IOException {
+    ReadableFile file = addFaults(path, super.openFilePrefix(path, length));
+    return file instanceof FaultyReader ? calls.call(FileOperation.OPEN, path, () -> file) : file;
+  }
 
-private ReadableFile addFaults(String path, ReadableFile file) { return file instanceof SimulatedReadableFile ? file : new FaultyReader(calls, path, file); }
+  private ReadableFile addFaults(String path, ReadableFile file) {
+    return file instanceof SimulatedReadableFile ? file : new FaultyReader(calls, path, file);
+  }
 
-private static Network createNetwork(
+  private static Network createNetwork(
       SimulatedHdfs hdfs, SimulatedProcess process, FileCalls calls) {
     SimulatedFrameClient client = new SimulatedFrameClient(hdfs, process);
     return new Network(client, client.withFaults(calls), process.getHost(), RESPONSE_TIMEOUT);
   }
 
-/** Gives a whole read of a segment the faults and breakpoints of a file call. */
-private record FaultyReader(FileCalls calls, String path, ReadableFile segment) implements ReadableFile {
-@Override public long getLength() { return segment.getLength(); }
+  /** Gives a whole read of a segment the faults and breakpoints of a file call. */
+  private record FaultyReader(FileCalls calls, String path, ReadableFile segment)
+      implements ReadableFile {
+    @Override
+    public long getLength() {
+      return segment.getLength();
+    }
 
-@Override public int getReplicaCount() { return segment.getReplicaCount(); }
+    @Override
+    public int getReplicaCount() {
+      return segment.getReplicaCount();
+    }
 
-@Override public void readFully(long position, byte[] buffer, int offset, int length) throws IOException { calls.call(FileOperation.READ, path, () -> segment).readFully(position, buffer, offset, length); }
+    @Override
+    public void readFully(long position, byte[] buffer, int offset, int length) throws IOException {
+      calls
+          .call(FileOperation.READ, path, () -> segment)
+          .readFully(position, buffer, offset, length);
+    }
 
-@Override public void readFullyFromReplica(int replicaIndex, long position, byte[] buffer, int offset, int length) throws IOException { calls.call(FileOperation.READ, path, () -> segment).readFullyFromReplica(replicaIndex, position, buffer, offset, length); }
+    @Override
+    public void readFullyFromReplica(
+        int replicaIndex, long position, byte[] buffer, int offset, int length) throws IOException {
+      calls
+          .call(FileOperation.READ, path, () -> segment)
+          .readFullyFromReplica(replicaIndex, position, buffer, offset, length);
+    }
 
-@Override public void close() { segment.close(); } }
+    @Override
+    public void close() {
+      segment.close();
+    }
+  }
 }

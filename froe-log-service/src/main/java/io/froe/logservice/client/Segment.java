@@ -22,12 +22,12 @@ record Segment(
   }
 
   /** Opens the first {@code length} bytes. It prefers a replica on {@code localHost}, or any. */
-  ReadableFile openPrefix(long length, String localHost) {
+  ReadableFile openPrefix(long length, String localHost, boolean verifiesChecksums) {
     List<SegmentReplica> sources = new ArrayList<>(replicas);
     Collections.rotate(
         sources, Math.floorMod(client.getEnvironment().nextRandomLong(), sources.size()));
     sources.sort(Comparator.comparing(replica -> !replica.node().getHost().equals(localHost)));
-    return new SegmentReader(client, path, sources, length);
+    return new SegmentReader(client, path, sources, length, verifiesChecksums);
   }
 
   /**

@@ -86,19 +86,19 @@ public class SegmentLogStore extends ForwardingFileStore {
 
   @Override
   public ReadableFile openFile(String path) throws IOException {
-    return resolveMarker(path, files.openFile(path));
+    return resolveMarker(path, files.openFile(path), /* verifiesChecksums= */ true);
   }
 
   @Override
   public ReadableFile openSelfCheckedFile(String path) throws IOException {
-    return resolveMarker(path, files.openSelfCheckedFile(path));
+    return resolveMarker(path, files.openSelfCheckedFile(path), /* verifiesChecksums= */ false);
   }
 
   @Override
   public ReadableFile openFilePrefix(String path, long length) throws IOException {
     Optional<Segment> segment = markers.findSegment(path);
     return segment.isPresent()
-        ? segment.get().openPrefix(length, network.localHost)
+        ? segment.get().openPrefix(length, network.localHost, /* verifiesChecksums= */ false)
         : files.openFilePrefix(path, length);
   }
 
@@ -157,7 +157,8 @@ public class SegmentLogStore extends ForwardingFileStore {
         : files.getReplicaHosts(path);
   }
 
-  private ReadableFile resolveMarker(String path, ReadableFile file) throws IOException {
+  private ReadableFile resolveMarker(String path, ReadableFile file, boolean verifiesChecksums)
+      throws IOException {
     if (file.getLength() != Markers.LENGTH) {
       return file;
     }
@@ -165,7 +166,9 @@ public class SegmentLogStore extends ForwardingFileStore {
     Optional<Segment> segment = markers.readSegment(path);
     // A copy may just have replaced the segment.
     return segment.isPresent()
-        ? segment.get().openPrefix(segment.get().findVisibleLength(), network.localHost)
+        ? segment
+            .get()
+            .openPrefix(segment.get().findVisibleLength(), network.localHost, verifiesChecksums)
         : files.openFile(path);
   }
 }

@@ -2,8 +2,10 @@ package io.froe.logservice.client;
 
 import static io.froe.logservice.ChunkChecksums.CHUNK_LENGTH;
 
+import io.froe.logservice.ChunkChecksums;
 import io.froe.logservice.client.ReplicaClient.Reply;
 import io.froe.runtime.Cancellable;
+import io.froe.runtime.CancellableFutures;
 import io.froe.runtime.Environment;
 import io.froe.runtime.filestore.ReadableFile;
 import java.io.EOFException;
@@ -12,10 +14,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
 /**
  * Reads a prefix of a segment from the first replica that delivers. The next one is asked as soon
- * as a read fails or is overdue. The caller verifies the checksums. Thread-safe.
+ * as a read fails or is overdue. Thread-safe.
  */
 final class SegmentReader implements ReadableFile {
   private static final int MAX_REQUEST_LENGTH = 2 << 20;
@@ -27,10 +30,17 @@ final class SegmentReader implements ReadableFile {
   private final String path;
   private final List<SegmentReplica> replicas;
   private final long fileLength;
+  private final boolean verifiesChecksums;
   private volatile int preferredIndex;
 
   /** Creates a reader that tries {@code replicas} in their order. */
-  SegmentReader(ReplicaClient client, String path, List<SegmentReplica> replicas, long fileLength) {
+  SegmentReader(
+      ReplicaClient client,
+      String path,
+      List<SegmentReplica> replicas,
+      long fileLength,
+      boolean verifiesChecksums) {
+    this.verifiesChecksums = verifiesChecksums;
     this.client = client;
     this.path = path;
     this.replicas = replicas;
@@ -102,7 +112,7 @@ final class SegmentReader implements ReadableFile {
     CompletableFuture<Attempt> success = new CompletableFuture<>();
     for (int index = 0; index < sources.size() && !success.isDone(); index++) {
       Attempt attempt =
-          new Attempt(sources.get(index), sources.get(index).readChunks(offset, length));
+          new Attempt(sources.get(index), readChunks(sources.get(index), offset, length));
       attempts.add(attempt);
       CompletableFuture<?> end =
           CompletableFuture.anyOf(success, attempt.reply.thenRun(() -> success.complete(attempt)));
@@ -132,6 +142,24 @@ final class SegmentReader implements ReadableFile {
     }
     throw new IOException(
         "no replica of logFile=" + path + " is readable at offset=" + offset + ": " + failures);
+  }
+
+  private CompletableFuture<Reply> readChunks(SegmentReplica replica, long offset, int length) {
+    CompletableFuture<Reply> reply = replica.readChunks(offset, length);
+    return verifiesChecksums
+        ? CancellableFutures.convertResult(reply, chunks -> verifyChunks(replica, offset, chunks))
+        : reply;
+  }
+
+  private static Reply verifyChunks(SegmentReplica replica, long offset, Reply reply) {
+    for (byte[] frame : reply.frames()) {
+      if (ChunkChecksums.findValidLength(frame, frame.length, offset) < frame.length) {
+        throw new CompletionException(
+            new IOException("replica=" + replica + " fails a checksum after offset=" + offset));
+      }
+      offset += frame.length;
+    }
+    return reply;
   }
 
   private void awaitEnd(CompletableFuture<?> future) throws IOException {

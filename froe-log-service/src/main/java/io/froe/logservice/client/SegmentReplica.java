@@ -43,7 +43,7 @@ record SegmentReplica(
 
   @Override
   public ReadableFile openReplica(long length) {
-    return new SegmentReader(client, path, List.of(this), length);
+    return new SegmentReader(client, path, List.of(this), length, /* verifiesChecksums= */ false);
   }
 
   /** Reports the replica without an effect on its writer. Fails if it is known to be corrupt. */

@@ -71,7 +71,7 @@ public final class PrefixCopier {
           if (!fileStore.isSegment(path) || !fileStore.isFileClosed(path)) {
             return false;
           }
-          try (ReadableFile source = fileStore.openFile(path)) {
+          try (ReadableFile source = fileStore.openSelfCheckedFile(path)) {
             fileStore.replaceSegment(path, writeTemporaryCopy(source, path));
           }
           environment.reachProbe("wal.segment-replaced");

@@ -26,14 +26,13 @@ import org.junit.jupiter.params.provider.MethodSource;
 @ParameterizedClass
 @MethodSource("io.froe.log.LogKind#listTestedKinds")
 class LogSalvagerTest {
-  
 
   private static final String PATH = LogFixture.getPath(1);
 
   private final LogFixture log;
 
   LogSalvagerTest(LogKind kind) {
-    
+
     log = new LogFixture(kind, 1);
   }
 

@@ -1,6 +1,5 @@
 package io.froe.log.seal;
 
-import io.froe.log.format.BatchReader;
 import static io.froe.log.LogFixture.DIRECTORY;
 import static io.froe.log.LogFixture.SEALED_DIRECTORY;
 import static io.froe.log.LogFixture.getPath;
@@ -13,6 +12,7 @@ import io.froe.log.CorruptLogException;
 import io.froe.log.LogFixture;
 import io.froe.log.LogKind;
 import io.froe.log.LogSettings;
+import io.froe.log.format.BatchReader;
 import io.froe.protocol.SealedLog;
 import io.froe.runtime.filestore.WritableFile;
 import io.froe.simulation.Breakpoint;
@@ -234,11 +234,13 @@ class LogSealerTest {
         .hasMessageContaining(LogFixture.getSealedPath(2));
   }
 
-  @Test void reportsAReadPastTheLastChunkAsCorruption() throws IOException {
-writeFile("/short", new byte[100], 100);
-BatchReader reader = new BatchReader(log.directStore.openFile("/short"), "/short", 100);
+  @Test
+  void reportsAReadPastTheLastChunkAsCorruption() throws IOException {
+    writeFile("/short", new byte[100], 100);
+    BatchReader reader = new BatchReader(log.directStore.openFile("/short"), "/short", 100);
 
-assertThatThrownBy(() -> reader.readHeader(0)).isInstanceOf(CorruptLogException.class); }
+    assertThatThrownBy(() -> reader.readHeader(0)).isInstanceOf(CorruptLogException.class);
+  }
 
   @Test
   void announcesClosedFilesBeforeTheFenceEnds() throws IOException {

@@ -165,6 +165,23 @@ class SegmentReplicaTest {
   }
 
   @Test
+  void returnsNoCorruptByteToACallerWithoutChecksums() throws IOException {
+    writeSegment("/log", SYNCED_LENGTH).close();
+    hdfs.corruptReplica("/log", 0, 600, /* isSilent= */ true);
+    hdfs.corruptReplica("/log", 1, 600, /* isSilent= */ true);
+    byte[] actual = new byte[SYNCED_LENGTH];
+
+    for (int round = 0; round < 10; round++) {
+      store.openFile("/log").readFully(0, actual, 0, SYNCED_LENGTH);
+      assertThat(actual).isEqualTo(createChunks(0, SYNCED_LENGTH));
+    }
+
+    hdfs.corruptReplica("/log", 2, 600, /* isSilent= */ true);
+    assertThatIOException()
+        .isThrownBy(() -> store.openFile("/log").readFully(0, actual, 0, SYNCED_LENGTH));
+  }
+
+  @Test
   void reservesTheSpaceOfAnOpenReplica() throws IOException {
     node.getSegmentDisk().setFreeBytes(2L * MAX_LENGTH - 1);
     PipelinedFile file = writeSegment("/first", SYNCED_LENGTH);

@@ -1,12 +1,12 @@
 package io.froe.testing.simulation;
 
-import io.froe.simulation.StorageNode;
 import com.google.common.hash.Hashing;
 import io.froe.runtime.Cancellable;
 import io.froe.simulation.FileFault;
 import io.froe.simulation.FileOperation;
 import io.froe.simulation.SimulatedProcess;
 import io.froe.simulation.Simulation;
+import io.froe.simulation.StorageNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -174,8 +174,12 @@ final class OverlappingFaults {
     remainingProbeFaults--;
     simulation.countProbe("fault.at-probe");
     for (StorageNode node : cluster.getHdfs().getNodes()) {
-if (node.getHost().equals(process.getName())) { injectSoon(() -> actions.storage.failDataNode(node)); return; } }
-int choice = random.nextInt(8);
+      if (node.getHost().equals(process.getName())) {
+        injectSoon(() -> actions.storage.failDataNode(node));
+        return;
+      }
+    }
+    int choice = random.nextInt(8);
     if (choice < 3) {
       String name = process.getName();
       scheduleRepair(choice == 0 ? actions.crashNode(name) : actions.pauseNode(name));

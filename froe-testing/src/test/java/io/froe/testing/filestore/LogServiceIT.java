@@ -1,13 +1,12 @@
 package io.froe.testing.filestore;
 
-import java.util.Random;
-import io.froe.runtime.Environment;
 import static io.froe.testing.filestore.HdfsFixture.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.froe.cli.cluster.Node;
 import io.froe.protocol.SealedLog;
+import io.froe.runtime.Environment;
 import io.froe.runtime.filestore.LogReplica;
 import io.froe.runtime.filestore.ReplicaLostException;
 import io.froe.runtime.process.Polling;
@@ -21,6 +20,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.apache.commons.io.FileUtils;
@@ -106,27 +106,39 @@ class LogServiceIT {
   }
 
   /** Small syncs run on the caller's and the network's thread, and large ones on a pool. */
-@Test void keepsTheOrderOfOverlappingSyncsWhileItsSegmentsLoseReplicas() throws IOException {
-CompletableFuture<Boolean> faults = Environment.submitTask(hdfs.environment.createExecutor("faults", 1), () -> {
- for (int index = 0; index < 20; index++) {
-  String currentPath = log.getCurrentPath();
-  for (LogReplica replica : hdfs.store.listLogReplicas(currentPath).subList(0, 1 + index % 2)) { replica.fenceReplica(); }
-  Polling.waitUntil("the writer leaves its segment", TIMEOUT, () -> !log.getCurrentPath().equals(currentPath));
- }
- return true; });
-Random random = new Random(1);
-while (!faults.isDone()) {
- for (int index = 0; index < 20; index++) {
-  log.submitRecords(1 << random.nextInt(9));
-  hdfs.environment.sleep(Duration.ofNanos(random.nextInt(1_000_000)));
- }
- log.writeRecords(1);
-}
+  @Test
+  void keepsTheOrderOfOverlappingSyncsWhileItsSegmentsLoseReplicas() throws IOException {
+    CompletableFuture<Boolean> faults =
+        Environment.submitTask(
+            hdfs.environment.createExecutor("faults", 1),
+            () -> {
+              for (int index = 0; index < 20; index++) {
+                String currentPath = log.getCurrentPath();
+                for (LogReplica replica :
+                    hdfs.store.listLogReplicas(currentPath).subList(0, 1 + index % 2)) {
+                  replica.fenceReplica();
+                }
+                Polling.waitUntil(
+                    "the writer leaves its segment",
+                    TIMEOUT,
+                    () -> !log.getCurrentPath().equals(currentPath));
+              }
+              return true;
+            });
+    Random random = new Random(1);
+    while (!faults.isDone()) {
+      for (int index = 0; index < 20; index++) {
+        log.submitRecords(1 << random.nextInt(9));
+        hdfs.environment.sleep(Duration.ofNanos(random.nextInt(1_000_000)));
+      }
+      log.writeRecords(1);
+    }
 
-assertThat(faults).isCompleted();
-log.assertRecovered(log.startSeal()); }
+    assertThat(faults).isCompleted();
+    log.assertRecovered(log.startSeal());
+  }
 
-@Test
+  @Test
   void waitsForAllReplicasBesideARolledBackAndATruncatedRebootedOne() throws IOException {
     rebootDataNodes();
     files.get(0).rollBackTo(1024);

@@ -9,7 +9,6 @@ import io.froe.protocol.AcceptLossRequest;
 import io.froe.protocol.AdminServiceGrpc;
 import io.froe.protocol.LossReport;
 import io.froe.protocol.RangeState;
-import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.StorePaths;
 import io.froe.simulation.StorageNode;
 import io.grpc.Status;

@@ -320,7 +320,8 @@ final class CatalogRestoreTest {
     stopNodes();
     for (String path : cluster.getHdfs().listFiles(root)) {
       int lastOffset = cluster.getHdfs().getFileBytes(path).length - 1;
-      for (int index = 0; index < cluster.getHdfs().getReplicaNodes(path).size(); index++) { cluster.getHdfs().corruptReplica(path, index, lastOffset, /* isSilent= */ false);
+      for (int index = 0; index < cluster.getHdfs().getReplicaNodes(path).size(); index++) {
+        cluster.getHdfs().corruptReplica(path, index, lastOffset, /* isSilent= */ false);
       }
     }
 
@@ -654,7 +655,8 @@ final class CatalogRestoreTest {
     String path = cluster.getHdfs().listFiles("/logs/4/").get(0);
     byte[] content = cluster.getHdfs().getFileBytes(path);
     int readableLength = hasReadablePrefix ? content.length - Chunks.LENGTH : 0;
-    for (int index = 0; index < cluster.getHdfs().getReplicaNodes(path).size(); index++) { cluster.getHdfs().corruptReplica(path, index, readableLength, /* isSilent= */ false);
+    for (int index = 0; index < cluster.getHdfs().getReplicaNodes(path).size(); index++) {
+      cluster.getHdfs().corruptReplica(path, index, readableLength, /* isSilent= */ false);
     }
 
     CatalogRestorer.Plan plan = restoreCatalog();
