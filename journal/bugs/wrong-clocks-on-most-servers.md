@@ -18,6 +18,6 @@ A change of a max-age rule, and a time-range delete under an intersection of age
 
 The jump may be right, as after a suspension of all machines. Cells then stay readable that much longer, and the verdict says so. Ignoring it for timestamps too was rejected: after such a suspension, new cells would sort below older ones with the client's time. Refusing reads was rejected, because a few cells at their max-age would stop whole tables.
 
-**Third fix.** A review found two gaps in that. A jump during a takeover still hid cells. A correction without an active coordinator left the record in place if an earlier outage had caused a retention lag, so expired cells returned. Heartbeats now carry each server's expiry time, from which a new term computes the jump. After a restart of all servers, a lag below the recorded jump shows a correction. If the lag exceeds the jump, the record stays until `accept-time`, and the verdict says so. The first test of the takeover passed without the fix, because a running server keeps its old time until its next message.
+**Third fix.** A review found two gaps in that. A jump during a takeover still hid cells. A correction without an active coordinator left the record in place if an earlier outage had caused a retention lag, so expired cells returned. Heartbeats now carry each server's expiry time, from which a new term computes the jump. After a restart of all servers, a lag below the one that was recorded with the jump shows a correction. The first test of the takeover passed without the fix, because a running server keeps its old time until its next message.
 
 **Limit.** A restart with all clocks ahead by D gives every process the same inputs as a restart after an outage that was longer by D, where hiding those cells is right. Only an operator's confirmation after every outage could separate the two. The [guarantees](../../docs/guarantees.md#input-that-equals-a-correct-one) state this, and `returnsUnexpiredCellsAfterAllClocksJumpDuringAnOutage` is expected to fail.

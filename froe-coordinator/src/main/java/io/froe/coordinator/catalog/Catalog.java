@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.froe.protocol.CatalogRecord;
 import io.froe.protocol.CatalogVersion;
+import io.froe.protocol.ClockJump;
 import io.froe.protocol.DataFile;
 import io.froe.protocol.PendingLog;
 import io.froe.protocol.RangeDescriptor;
@@ -63,7 +64,7 @@ public final class Catalog {
   // 0 until the first finalization.
   int finalizedVersion;
   long retentionTimeMicros;
-  long clockJumpMicros;
+  ClockJump clockJump;
   long routeBytes;
 
   public Catalog(CatalogSnapshot snapshot) {
@@ -77,7 +78,7 @@ public final class Catalog {
     expectedServerCount = header.getExpectedServerCount();
     finalizedVersion = header.getClusterVersion();
     retentionTimeMicros = header.getRetentionTimeMicros();
-    clockJumpMicros = header.getClockJumpMicros();
+    clockJump = header.getClockJump();
     header.getTableDeletionsList().forEach(tableDeletions::addDeletion);
     routingHistory = new RoutingHistory(this, header.getRoutingIndex());
     allocatedIncarnations.addAll(header.getAllocatedIncarnationsList());
@@ -105,7 +106,7 @@ public final class Catalog {
 
   /** Copies one reference for each range, and no file reference. */
   public CatalogSnapshot createSnapshot() {
-    SnapshotHeader header =
+    SnapshotHeader.Builder header =
         SnapshotHeader.newBuilder()
             .setVersion(getVersion())
             .setNextIncarnation(nextIncarnation)
@@ -115,15 +116,16 @@ public final class Catalog {
             .setExpectedServerCount(expectedServerCount)
             .setClusterVersion(finalizedVersion)
             .setRetentionTimeMicros(retentionTimeMicros)
-            .setClockJumpMicros(clockJumpMicros)
             .addAllTableDeletions(tableDeletions.listDeletions())
             .setRoutingIndex(routingHistory.getLastChangeIndex())
-            .addAllAllocatedIncarnations(allocatedIncarnations)
-            .build();
+            .addAllAllocatedIncarnations(allocatedIncarnations);
+    if (clockJump.getLengthMicros() > 0) {
+      header.setClockJump(clockJump);
+    }
     List<RangeDescriptor> ranges = new ArrayList<>(rangesById.size());
     getTables().forEach(table -> ranges.addAll(table.getRanges()));
     return new CatalogSnapshot(
-        header,
+        header.build(),
         getServers().stream().map(CatalogServer::createSnapshot).toList(),
         getTables().stream().map(CatalogTable::getDescriptor).toList(),
         Collections.unmodifiableList(ranges),
@@ -168,8 +170,8 @@ public final class Catalog {
     return retentionTimeMicros;
   }
 
-  public long getClockJumpMicros() {
-    return clockJumpMicros;
+  public ClockJump getClockJump() {
+    return clockJump;
   }
 
   /** Returns the id that the next new range gets. */

@@ -78,7 +78,7 @@ final class RecordApplier {
       case WORK_FAILURES_CHANGED -> changeWorkFailures(record.getWorkFailuresChanged());
       case RANGE_SPLIT -> splitRange(record.getRangeSplit());
       case EXPECTED_SERVER_COUNT -> catalog.expectedServerCount = record.getExpectedServerCount();
-      case CLOCK_JUMP_MICROS -> catalog.clockJumpMicros = record.getClockJumpMicros();
+      case CLOCK_JUMP -> catalog.clockJump = record.getClockJump();
       case RETENTION_TIME_MICROS -> catalog.retentionTimeMicros = record.getRetentionTimeMicros();
       case RANGES_MERGED -> mergeRanges(record.getRangesMerged());
       case CHANGE_NOT_SET ->

@@ -6,6 +6,7 @@ import com.google.common.primitives.Longs;
 import io.froe.coordinator.store.CatalogLog;
 import io.froe.protocol.AcceptTimeRequest;
 import io.froe.protocol.CatalogRecord;
+import io.froe.protocol.ClockJump;
 import io.froe.protocol.TimeReport;
 import io.froe.runtime.ClusterClock;
 import io.froe.runtime.Environment;
@@ -109,7 +110,7 @@ public final class ClusterTime {
   private boolean shouldReportLag() {
     boolean isSignificant =
         getRetentionLag().compareTo(MAX_UNREPORTED_LAG) > 0
-            || log.getCatalog().getClockJumpMicros() > 0;
+            || log.getCatalog().getClockJump().getLengthMicros() > 0;
     return isSignificant ? hasExpiringData() : hasGcPolicy(GcPolicy::intersectsAgeAndRank);
   }
 
@@ -210,7 +211,7 @@ public final class ClusterTime {
         updateJump(
             isFirstTime
                 ? findInheritedJumpMicros()
-                : log.getCatalog().getClockJumpMicros()
+                : log.getCatalog().getClockJump().getLengthMicros()
                     + (isStep && !hadRegression ? stepMicros : 0));
     boolean hasValidityChanged = hadRegression != hasRegression();
     hadRegression = hasRegression();
@@ -219,16 +220,17 @@ public final class ClusterTime {
 
   /** Includes the steps that no coordinator has observed, as far as there is evidence of them. */
   private long findInheritedJumpMicros() {
-    long recordedMicros = log.getCatalog().getClockJumpMicros();
-    // An outage only adds to the lag, so a lag below the jump shows a correction.
+    ClockJump jump = log.getCatalog().getClockJump();
+    // An outage only adds to the lag, so a lower one shows a correction.
     boolean isCorrected =
-        getClusterMicros() - getRetentionMicros() < recordedMicros - RECORD_INTERVAL_MICROS;
+        getClusterMicros() - getRetentionMicros()
+            < jump.getRetentionLagMicros() - RECORD_INTERVAL_MICROS;
     return sessions.getSessions().stream()
         .filter(session -> session.heartbeat.getExpiryMicros() != 0)
         .mapToLong(session -> session.heartbeat.getExpiryMicros() - session.lastMessageNanos / 1000)
         .map(expiryOffsetMicros -> offsetMicros.getAsLong() - expiryOffsetMicros)
         .min()
-        .orElse(isCorrected ? 0 : recordedMicros);
+        .orElse(isCorrected ? 0 : jump.getLengthMicros());
   }
 
   /**
@@ -236,8 +238,9 @@ public final class ClusterTime {
    * sum has changed. It ends with the lag, so also by {@link #acceptTime}.
    */
   private boolean updateJump(long stepSumMicros) {
-    long recordedMicros = log.getCatalog().getClockJumpMicros();
-    long jumpMicros = Math.min(stepSumMicros, getClusterMicros() - getRetentionMicros());
+    long recordedMicros = log.getCatalog().getClockJump().getLengthMicros();
+    long lagMicros = getClusterMicros() - getRetentionMicros();
+    long jumpMicros = Math.min(stepSumMicros, lagMicros);
     if (jumpMicros <= ClusterClock.MAX_RETENTION_LAG.toNanos() / 1000) {
       jumpMicros = 0;
     }
@@ -245,7 +248,12 @@ public final class ClusterTime {
         || !environment.getClusterVersion().isFinalized()) {
       return false;
     }
-    log.appendRecord(CatalogRecord.newBuilder().setClockJumpMicros(jumpMicros));
+    log.appendRecord(
+        CatalogRecord.newBuilder()
+            .setClockJump(
+                ClockJump.newBuilder()
+                    .setLengthMicros(jumpMicros)
+                    .setRetentionLagMicros(lagMicros)));
     return true;
   }
 

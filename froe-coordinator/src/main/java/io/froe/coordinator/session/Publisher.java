@@ -219,7 +219,7 @@ public final class Publisher implements CatalogListener, SessionListener {
             .setClusterVersion(clusterVersion.getNumber())
             .setClusterTimeMicros(time.getClusterMicros())
             .setRetentionTimeMicros(time.getRetentionMicros())
-            .setClockJumpMicros(catalog.getClockJumpMicros())
+            .setClockJumpMicros(catalog.getClockJump().getLengthMicros())
             .setHasClockRegression(time.hasRegression())
             .build());
   }

@@ -99,7 +99,7 @@ final class RetentionTimeTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"NONE,90", "POWER_LOSS,900"})
+  @CsvSource({"NONE,90", "POWER_LOSS,90", "POWER_LOSS,900"})
   void returnsNoExpiredCellAfterACorrectionThatNoCoordinatorObserves(Event event, int jumpSeconds)
       throws IOException {
     assertThat(table.awaitCode(table.startRuleChange(Duration.ofSeconds(130)))).isEqualTo(Code.OK);
