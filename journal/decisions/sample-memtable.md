@@ -1,0 +1,27 @@
+# Appended samples in the memtable
+
+## Problem
+
+Only a row's first edit was packed. With a row for each device and day, every later value was an entry with its own copy of the key, and an insertion into the tree: 70 bytes against 32 for a row for each sample. A scan missed the CPU cache for each cell. In production the last three hours are unflushed, so that is what most queries read.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Pack later edits too | Not built. A read of one cell would unpack every edit of its row |
+| An array for each column | Not built. A write would touch ten cache lines, and store its timestamp and counter ten times |
+| Sort late samples into the array | Not built. Readers take no lock, so each would copy the array, or each read would sort |
+| **Segments of whole samples, for edits that are newer than their columns** | Chosen. Everything else stays in the tree, and the two are separate sources of the ordinary merge |
+
+A segment has one list of columns. An edit with another list starts a new segment of capacity 1, so a device that sometimes omits a metric wastes little. Qualifiers that never repeat would cost a column and a segment each; a row may therefore add one column for each repeated one, after the first four.
+
+## Results
+
+RESULTS
+
+## Where it is weak
+
+- The 5% of late samples are entries. They take a fifth of the memory, and divide the runs at every twentieth cell, which is most of a scan's time.
+- One sample dated far ahead sends its row's later samples to the tree until the next flush. So does a backfill in descending time.
+- A row with exactly two edits of ten values takes about 1 KB more than its values, which is more than its entries did.
+- Standby runs and replays still expand every later edit.
