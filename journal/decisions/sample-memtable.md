@@ -17,7 +17,14 @@ A segment has one list of columns. An edit with another list starts a new segmen
 
 ## Results
 
-RESULTS
+`FleetScanBenchmark` on 5d97433e, with the method of [columnar reads](columnar-reads.md): one memtable of a million values, with keys of 30 bytes.
+
+| Entries; samples; samples as runs | Bytes for each value | All cells, ms | One metric | Last 5 minutes |
+|---|---|---|---|---|
+| 4,000 rows of 25 samples | 82; 23 | 167; 188; 93 | 70; 33; 26 | 174; 89; 34 |
+| 100 rows of 1,000 samples | 84; 20 | 147; **320**; 62 | 21; 20; 10 | 9.6; 5.3; 5.0 |
+
+A ReadRows of all cells of long rows takes twice as long, because it builds each entry and merges two sources. The cost of a write was not measured by itself.
 
 ## Where it is weak
 
