@@ -30,6 +30,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [Sealing without lease recovery](decisions/sealing-without-lease-recovery.md) | Open files stay open, are fenced on the DataNodes, and are copied |
 | [The fence inside the DataNodes](decisions/replica-fence.md) | Froe's own protocol on the DataNode's IPC port |
 | [Failed and rolled-back DataNodes](decisions/datanode-faults.md) | Standby files, pings before placement, disk counters and noted lengths |
+| [Replica verification](decisions/replica-verification.md) | Each DataNode verifies its own closed replicas within a week |
 | [Assumptions about HDFS](decisions/hdfs-assumptions.md) | Reading Hadoop's source found a retried rename that was not durable, among other faults |
 | [Faults of HDFS and ZooKeeper](decisions/hdfs-and-zookeeper-faults.md) | The daemons sync their images, and rejoin unattended |
 
@@ -42,6 +43,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [The catalog's mirror](decisions/catalog-mirror.md) | An asynchronous copy that deletions wait for, copied in turn to each coordinator's disk |
 | [Backups and undeletion](decisions/backups.md) | Both are ranges without owners, which share the table's files |
 | [Changes of tables](decisions/schema-change-order.md) | Check that all servers answer, suspend the table, then commit |
+| [Two releases in one cluster](decisions/cluster-version.md) | The catalog has a version, which only the operator raises |
 | [Balancing](decisions/balancing.md) | One weight for range count and load |
 | [Cluster time](decisions/cluster-time.md) | A majority confirms the time; without one, max-age tables refuse reads |
 | [Retention time](decisions/retention-time.md) | The catalog keeps a rate-limited time for discarding cells |
@@ -53,8 +55,11 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [The write path](decisions/range-write-path.md) | One short critical section for each edit |
 | [Idempotency tokens](decisions/idempotency-tokens.md) | A watermark for each client, and the applied numbers above it |
 | [Memtable index](decisions/memtable.md) | A B+-tree instead of sorted runs |
+| [Appended samples](decisions/sample-memtable.md) | The later samples of a row go to an array, in a quarter of the memory |
+| [Busy rows](decisions/busy-rows.md) | One write admission, which defers only writes that conflict |
 | [SSTable blocks](decisions/sstable-blocks.md) | The memtable's encoding under a codec, without prefix compression |
 | [Series blocks](decisions/series-blocks.md) | Separate streams as one more block codec, with the structure inferred from the data |
+| [Columnar reads](decisions/columnar-reads.md) | Time bounds, chunked blocks, and a merge of runs that falls back row by row |
 | [Dashboard reads](decisions/dashboard-reads.md) | Reads waited behind writes on shared connections and threads |
 | [Mixed sizes](decisions/mixed-sizes.md) | Disks and standbys limit large values, and copies do not |
 | [Small cells](decisions/small-cells.md) | The cells of a row travel and are stored together; the telemetry benchmark |
@@ -83,10 +88,13 @@ Each entry records one decision: the problem, the options with their numbers, an
 | Entry | Outcome |
 |---|---|
 | [The API](decisions/bigtable-api.md) | Cloud Bigtable v2 over gRPC, for its clients |
+| [SQL](decisions/sql-engine.md) | An ANTLR grammar and Froe's own engine; owners return partial results in pages |
+| [Tokens for Python and Node](decisions/client-token-packages.md) | A package for each gives a call's attempts one token |
 | [Routing in the client](decisions/client-dispatch.md) | A service that wraps Bigtable's messages, with the outcome in the response |
 | [Chunk rules of Google's clients](decisions/client-chunk-rules.md) | Row keys are repeated for the async Python client, and chunks split no UTF-8 character |
 | [Assumptions about gRPC, ZooKeeper and the API](decisions/rpc-assumptions.md) | Checked against their sources, with the faults found |
 | [Import and export](decisions/import-and-export.md) | Two passes; an ambiguous file is refused with the option that decides |
+| [Footers and the repeated hour](decisions/import-footers-and-repeated-hour.md) | `import` resolves both where the file decides, and otherwise refuses it |
 | [Hosting, filters and security](decisions/hosting-and-security.md) | One event thread for a server's ranges |
 | [Authorization under Kerberos](decisions/kerberos-authorization.md) | Only Froe's principals are admitted |
 | [The lock service](decisions/lock-service.md) | One reconciliation loop instead of Curator's recipes |
@@ -125,11 +133,10 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The numbered retry of a batch with thousands of entries for one row times out](bugs/batch-retry-times-out.md)
 - [A coordinator's crash during a change holds that table or range until the takeover](bugs/change-waits-for-takeover.md)
 - [A client that is partitioned from one server cannot use its ranges](bugs/client-partition-blocks-ranges.md)
-- [A CSV export that has lost whole lines imports as complete](bugs/csv-export-lacks-row-count.md)
 - [A DataNode that moves at a restore, and is restored again, keeps the cluster waiting](bugs/datanode-moved-at-restore.md)
 - [A write of the Bigtable API can appear after a read that followed its call](bugs/delayed-write-follows-read.md)
 - [Five unrelated kills during one range's recovery closed it for 5 minutes](bugs/five-kills-isolate-range.md)
-- [A cancelled write of Google's Java client can erase a later write (open)](bugs/google-java-cancel-follows-ping.md)
+- [A cancelled write of Google's Java client can erase a later write](bugs/google-java-cancel-follows-ping.md)
 - [After a power loss and two lost disks, a recovery waited for an operator](bugs/k29-lone-rebooted-replica.md)
 - [The numbered retry of a very large batch is partly refused as overload](bugs/large-retry-refused.md)
 - [Logs kept replacing their files while all DataNodes were slow](bugs/logs-sustain-overload.md)
@@ -139,13 +146,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [After an outage of over a minute, some deletes wait for the operator](bugs/outage-needs-accept-time.md)
 - [After a power loss, the cluster waits for every JournalNode](bugs/power-loss-needs-every-journalnode.md)
 - [One call of a Google Python client can be applied twice](bugs/python-retry-applies-twice.md)
-- [A delayed write of the released `froe-client` can erase a later write](bugs/released-client-writes-late.md)
 - [After a whole restart, requests that need the time wait for most servers](bugs/restart-waits-for-clock-quorum.md)
-- [The second ping made writes of distant clients fail](bugs/second-ping-fails-distant-writes.md)
-- [A server that receives no large packet of the coordinator does not open its new ranges](bugs/server-receives-no-assignments.md)
-- [A corrupt replica that nothing has read counts as usable](bugs/unread-corrupt-replica-counts.md)
 - [After an upgrade with one DataNode lost, the cluster waited and named no remedy](bugs/upgrade-needs-every-datanode.md)
-- [Wrong clocks on most servers deleted cells early](bugs/wrong-clocks-on-most-servers.md)
 
 ## Fixed bugs
 
@@ -183,6 +185,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [`cluster up` waited two minutes for a restarted standby NameNode](bugs/cluster-up-awaits-standby-safe-mode.md)
 - [A time-range delete and a compaction removed other cells from a pending backup](bugs/compacted-delete-expires-backup-cells.md)
 - [An operator's compaction blocked backups, undeletes and log repairs](bugs/compaction-blocks-backup.md)
+- [Concurrent exports of one backup failed](bugs/concurrent-backup-exports-fail.md)
 - [A conditional write lost its cell in a family that was re-created meanwhile](bugs/conditional-write-spans-family-change.md)
 - [One control host that accepted no new connection stopped every range](bugs/control-host-accepts-no-connections.md)
 - [A hung local disk under the active coordinator blocked all recoveries](bugs/coordinator-blocks-on-logging.md)
@@ -195,7 +198,9 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The retry of a write with many cells blocked its row, or failed with `FAILED_PRECONDITION`](bugs/costly-retry-blocks-row.md)
 - [A cluster whose directory was moved while it ran never served again](bugs/counter-advances-off-its-disk.md)
 - [A CSV export and import changed an aggregate whose bytes spell a number](bugs/csv-export-aggregate-text.md)
+- [A CSV export that has lost whole lines imported as complete](bugs/csv-export-lacks-row-count.md)
 - [A large deferred batch failed unrelated writes](bugs/deferred-batch-fails-other-writes.md)
+- [A deferred delete of a crashed `froe-client` erased a later write](bugs/deferred-resend-of-dead-client.md)
 - [A time-range delete removed other cells from a pending backup](bugs/delete-expires-backup-cells.md)
 - [Deleted tables exceeded `backup.max-entries`, and then blocked every backup](bugs/deleted-tables-exceed-max-entries.md)
 - [A replaced NameNode had all three replicas of acknowledged log files deleted](bugs/deposed-namenode-deletes.md)
@@ -208,6 +213,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Early writes filled the memtables, and stopped the new owner's healthy ranges](bugs/early-writes-fill-memtables.md)
 - [A read of an empty row range succeeded for a missing table](bugs/empty-range-hides-missing-table.md)
 - [A replaced NameNode with a hung disk sometimes did not exit](bugs/epoch-monitor-ends-at-activation.md)
+- [A write with an evicted token applied twice after the clocks stepped back](bugs/evicted-token-applied-twice.md)
 - [One cancelled Python call closed the connection of all its client's calls](bugs/expired-call-closes-connection.md)
 - [Expired cells stayed on disk indefinitely in three plain schemas](bugs/expired-cells-retained.md)
 - [A family drop was committed after its deadline, and removed the re-created family](bugs/expired-table-change.md)
@@ -224,11 +230,13 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [`backup export --verify` passed a copy that could not be imported](bugs/export-verify-keeps-bad-manifest.md)
 - [One failed volume kept a DataNode with several from starting](bugs/failed-volume-stops-datanode.md)
 - [A node warned that ZooKeeper had granted `sessionTimeout=0ms`](bugs/false-session-timeout-warning.md)
+- [A fenced server acknowledged writes after others had stopped waiting for it](bugs/fence-delay-ignores-writer.md)
 - [One truncated, finalized replica overruled two intact ones](bugs/finalized-replica-truncated.md)
 - [A write whose token was forgotten was repeated until its deadline](bugs/forgotten-token-retried.md)
 - [When HDFS was full, nothing could be deleted](bugs/full-store-blocks-deletions.md)
 - [One call of Google's Java, HBase or Node client counted twice, or restored a deleted value](bugs/google-retry-applies-twice.md)
 - [An HA cluster never served again after a NameNode's port had changed](bugs/ha-cluster-changed-options.md)
+- [The HBase adapter returned wrong rows for a `FuzzyRowFilter`](bugs/hbase-fuzzy-filter-matches-all.md)
 - [Safe mode ended a call after 2 s, and a changed session timeout went unreported](bugs/hdfs-and-zookeeper-retries.md)
 - [Commits that waited for a backup stopped a server's compactions](bugs/held-commits-stop-compactions.md)
 - [Held reads of many keys made a server refuse reads of healthy ranges](bugs/held-reads-refuse-healthy-reads.md)
@@ -239,6 +247,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A quoted 8-digit number in `cells` was stored in an aggregate as its bytes](bugs/import-json-aggregate-text.md)
 - [`import` refused a Windows file without a final newline](bugs/import-refuses-notepad-csv.md)
 - [`import` wrote unchecked lines of a file that changed](bugs/import-rereads-changed-file.md)
+- [An import skipped a damaged last row, and moved late samples by an hour](bugs/import-skips-damaged-last-row.md)
 - [A column of lists or composite keys was taken for the columns of a CSV file](bugs/import-splits-list-column.md)
 - [`import` stored a line of unknown units as a sample](bugs/import-stores-units-line.md)
 - [`import` read the time in `2025-03-01-0930` as an offset](bugs/import-time-read-as-offset.md)
@@ -297,6 +306,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Standbys and clients kept a catalog that a NameNode's old disk had lost](bugs/processes-outlive-namenode-restore.md)
 - [After a delete of other rows, plain puts fail with UNKNOWN at a server's death](bugs/puts-fail-after-unrelated-delete.md)
 - [The classic Python client's batch failed when its server was killed after a partial response](bugs/python-batch-fails-on-kill.md)
+- [A query that was resumed twice counted rows twice](bugs/query-resumed-twice-repeats-rows.md)
+- [A server could confirm a call whose cancellation waited for a thread](bugs/queued-cancellation-confirmed.md)
 - [A broken rack link left a NameNode with two DataNodes active](bugs/rack-link-keeps-unusable-namenode.md)
 - [A partition between two racks caused no verdict](bugs/rack-partition-without-verdict.md)
 - [Reads of unopened files failed in the first seconds of a NameNode outage](bugs/read-during-namenode-outage.md)
@@ -309,6 +320,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A regular expression lost the case sensitivity of an alternative's first letter](bugs/regex-case-alternation.md)
 - [One read with a regular expression of 29 bytes ended each owner in turn](bugs/regex-expansion.md)
 - [A valid regular expression that repeats a literal brace was refused](bugs/regex-literal-brace.md)
+- [A delayed write of the released `froe-client` can erase a later write](bugs/released-client-writes-late.md)
 - [The repair of corrupt replicas deleted the last intact one](bugs/remover-deletes-last-intact-replica.md)
 - [The runbook's repair let an empty JournalNode vote](bugs/repaired-journalnode-votes.md)
 - [Servers with the same `node.name` were taken for one](bugs/repeated-node-names.md)
@@ -318,6 +330,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The internal call ReportNode was open to the admin role](bugs/report-node-role.md)
 - [`catalog restore` did not keep the unreadable log of a dead server](bugs/restore-drops-sealed-log.md)
 - [`catalog restore` did not keep a partly unreadable log](bugs/restore-drops-unreadable-log.md)
+- [A restored table lost its version limits](bugs/restore-drops-version-limit.md)
 - [`catalog restore` lost the writes of a range that had just been assigned](bugs/restore-loses-assigned-range.md)
 - [`catalog restore` lost a confirmed family and its writes, and reported no loss](bugs/restore-loses-family-unlisted.md)
 - [`catalog restore` reported `keeps_all_edits: true` although files had no replica](bugs/restore-report-omits-unreadable-files.md)
@@ -340,10 +353,13 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [On a slow link, a scan made the writes of its connection time out](bugs/scan-starves-writes-of-its-connection.md)
 - [A scanner reported an outage that had ended, and could not continue](bugs/scanner-keeps-failed-prefetch.md)
 - [A scanner that was called again after a failure skipped rows](bugs/scanner-retry-skips-rows.md)
+- [A seal reported corruption although the fourth replica was intact](bugs/seal-ignores-fourth-replica.md)
 - [A sealer listed a log on a replaced NameNode, and sealed it short](bugs/seal-lists-replaced-namenode.md)
 - [A second DataNode process in the same directory removed the running one's open replicas](bugs/second-datanode-process.md)
+- [The second ping made writes of distant clients fail](bugs/second-ping-fails-distant-writes.md)
 - [A second `catalog restore` from one copy reused terms and IDs](bugs/second-restore-reuses-ids.md)
 - [A slow server was never evicted while another served a long probation](bugs/second-slow-server.md)
+- [A server that received no large packet of the coordinator did not open its new ranges](bugs/server-receives-no-assignments.md)
 - [A server with another `store.root` acknowledged writes that could not be recovered](bugs/server-with-wrong-root.md)
 - [A delete on a slow link was applied after its timeout](bugs/slow-link-late-delete.md)
 - [A slow link between the control hosts caused failovers without end](bugs/slow-link-repeats-failovers.md)
@@ -358,6 +374,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A stalled disk under a NameNode on a host of its own stopped HDFS](bugs/stalled-local-edit-log.md)
 - [Stalled reads of many keys kept the whole request budget](bugs/stalled-multi-gets.md)
 - [A standby NameNode applied edits that were never committed](bugs/standby-applies-uncommitted-edits.md)
+- [The status page showed the answer to another query, and an outdated verdict](bugs/status-page-answers-other-query.md)
 - [A stock HDFS was a documented deployment, and could lose writes and miss the heal limit](bugs/stock-hdfs.md)
 - [The JournalNodes refused the journal of a stock HDFS](bugs/stock-journal-id-refused.md)
 - [`froe stress` and the fault `extreme-requests` could not start their clients](bugs/stress-lacks-class-path.md)
@@ -378,6 +395,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A deleted table with an isolated range could be neither released nor undeleted](bugs/undelete-blocked-by-isolated-range.md)
 - [One compressed status query ended a server or a coordinator](bugs/unguarded-parse.md)
 - [A retry got `UNKNOWN` while its first attempt could still be applied](bugs/unknown-retry-precedes-attempt.md)
+- [A corrupt replica that nothing has read counts as usable](bugs/unread-corrupt-replica-counts.md)
 - [Responses to calls that were already reset had no memory limit](bugs/unread-streams-direct-memory.md)
 - [A replica with an unreadable sector was not replaced on three DataNodes](bugs/unreadable-replica-stays.md)
 - [One JournalNode's unresolvable name stopped both NameNodes](bugs/unresolved-journalnode.md)
@@ -390,4 +408,5 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A write of one of Google's clients can follow its own retry by less than a second](bugs/write-follows-closed-connection.md)
 - [Writes were lost after a NameNode had accepted an old disk](bugs/writers-outlive-namenode-restore.md)
 - [A server with a wrong clock failed every write that it forwarded](bugs/wrong-clock-forwarder-stays-ready.md)
+- [Wrong clocks on most servers deleted cells early](bugs/wrong-clocks-on-most-servers.md)
 - [Commands exited with 0 although they failed or changed nothing](bugs/wrong-exit-codes.md)
