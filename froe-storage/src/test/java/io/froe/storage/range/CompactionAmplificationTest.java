@@ -86,6 +86,9 @@ class CompactionAmplificationTest extends RangeTestBase {
         fileCounts.accept(range.getStatistics().fileCount());
         peakBytes = Math.max(peakBytes, range.getStatistics().fileBytes());
       }
+      if (second == PERIOD_COUNT * periodSeconds) {
+        addVersionLimit(range, createRule(workload, periodSeconds));
+      }
       long nextNanos = startNanos + Duration.ofSeconds(second).toNanos();
       simulation.runFor(Duration.ofNanos(Math.max(0, nextNanos - simulation.getNowNanos())));
     }
@@ -159,6 +162,15 @@ class CompactionAmplificationTest extends RangeTestBase {
       batch.add(range, toBytes(key), List.of(mutation), null);
     }
     simulation.await(batch.commit());
+  }
+
+  /**
+   * The final compaction then keeps each cell's sequence, like the files that it is compared with.
+   */
+  private void addVersionLimit(Range range, GcRule rule) throws Exception {
+    GcRule.Builder limitedRule = rule.toBuilder();
+    limitedRule.getUnionBuilder().addRulesBuilder().setMaxNumVersions(1000);
+    simulation.await(range.setSchema(fixture.changeGcRule(limitedRule.build())));
   }
 
   private static GcRule createRule(Workload workload, int periodSeconds) {
