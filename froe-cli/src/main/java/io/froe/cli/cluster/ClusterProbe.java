@@ -78,7 +78,10 @@ public final class ClusterProbe {
         }
       }
     }
-    return active.isEmpty() ? Optional.of("no NameNode is active") : Optional.empty();
+    boolean usesExistingHdfs = Node.selectRole(nodes, Role.NAMENODE).isEmpty();
+    return active.isPresent() || usesExistingHdfs
+        ? Optional.empty()
+        : Optional.of("no NameNode is active");
   }
 
   private static boolean isReporting(Map.Entry<String, JsonElement> liveNode, Node dataNode) {

@@ -2,6 +2,7 @@ package io.froe.cli.rolling;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.io.MoreFiles;
 import io.froe.cli.cluster.Node;
 import io.froe.daemon.config.ConfigFiles;
 import io.froe.daemon.config.Role;
@@ -15,7 +16,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /** Finds the nodes of a cluster in their configuration files, and selects some of them. */
 final class NodeSelection {
@@ -26,21 +26,13 @@ final class NodeSelection {
   /** Reads the output directory of {@code deploy}, or the directory of a local cluster. */
   static List<Node> readNodes(Path directory) throws IOException {
     List<Node> nodes = new ArrayList<>();
-    try (Stream<Path> files = Files.walk(directory.toRealPath(), 2)) {
-      for (Path file : files.toList()) {
-        Matcher fileName = FILE_NAME.matcher(String.valueOf(file.getFileName()));
-        if (fileName.matches()) {
-          Role role = Role.parseName(fileName.group(2));
-          Settings settings =
-              role.applyDefaults(Settings.createFrom(ConfigFiles.readProperties(file)));
-          nodes.add(
-              new Node(
-                  fileName.group(1),
-                  role,
-                  settings.get(RuntimeSettings.NODE_RACK),
-                  settings.get(RuntimeSettings.NODE_HOST),
-                  settings.get(RuntimeSettings.NODE_PORT),
-                  Path.of(settings.get(RuntimeSettings.NODE_DIRECTORY))));
+    for (Path subdirectory : MoreFiles.listFiles(directory)) {
+      if (Files.isDirectory(subdirectory)) {
+        for (Path file : MoreFiles.listFiles(subdirectory)) {
+          Matcher fileName = FILE_NAME.matcher(String.valueOf(file.getFileName()));
+          if (fileName.matches()) {
+            nodes.add(readNode(file, fileName.group(1), Role.parseName(fileName.group(2))));
+          }
         }
       }
     }
@@ -82,6 +74,17 @@ final class NodeSelection {
 
   static List<String> listNames(List<Node> nodes) {
     return nodes.stream().map(Node::name).toList();
+  }
+
+  private static Node readNode(Path file, String name, Role role) throws IOException {
+    Settings settings = role.applyDefaults(Settings.createFrom(ConfigFiles.readProperties(file)));
+    return new Node(
+        name,
+        role,
+        settings.get(RuntimeSettings.NODE_RACK),
+        settings.get(RuntimeSettings.NODE_HOST),
+        settings.get(RuntimeSettings.NODE_PORT),
+        Path.of(settings.get(RuntimeSettings.NODE_DIRECTORY)));
   }
 
   private static boolean matchesNode(String selector, Node node) {

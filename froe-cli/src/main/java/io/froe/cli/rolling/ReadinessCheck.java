@@ -73,6 +73,12 @@ final class ReadinessCheck {
     };
   }
 
+  List<Node> listStoppedNodes() {
+    return nodes.stream()
+        .filter(node -> !Ports.isListening(HostAndPort.fromString(node.getEndpoint())))
+        .toList();
+  }
+
   /** Blocks until every node has rejoined and every range serves. */
   void awaitNodes() throws IOException {
     Stopwatch stopwatch = Stopwatch.createStarted();
@@ -143,11 +149,12 @@ final class ReadinessCheck {
                 .readAttribute(nameNode, "java.lang:type=Runtime", "Uptime")
                 .map(Long::parseLong)
                 .orElse(0L));
+    Stopwatch sinceQuery = Stopwatch.createStarted();
     return checkNodes(
         Role.DATANODE,
         dataNode ->
             requireCondition(
-                hasReportedBlocks(dataNode, nameNode, uptime),
+                hasReportedBlocks(dataNode, nameNode, uptime.plus(sinceQuery.elapsed())),
                 dataNode,
                 "has not reported its blocks to " + nameNode.name()));
   }

@@ -52,6 +52,13 @@ record RestartPlan(List<Node> runningNodes, List<Node> selectedNodes) {
     return steps;
   }
 
+  /** Returns whether one step includes all of {@code nodes}. */
+  boolean hasStepWith(List<Node> nodes) {
+    return listRoles().stream()
+        .flatMap(role -> listSteps(role, Optional.empty()).stream())
+        .anyMatch(step -> step.containsAll(nodes));
+  }
+
   /** Returns whether requests can be served while one node of {@code role} is down. */
   boolean hasRedundancy(Role role) {
     int requiredCount = role == Role.DATANODE ? FileStore.REPLICA_COUNT : 1;

@@ -27,6 +27,12 @@ record RollingRestart(
   private static final Duration SERVER_STOP_INTERVAL = Duration.ofSeconds(1);
 
   void runPlan(RestartPlan plan) throws IOException {
+    // A failed step leaves its nodes stopped. More of them may only be unreachable from here.
+    List<Node> stoppedNodes = readiness.listStoppedNodes();
+    if (!stoppedNodes.isEmpty() && plan.hasStepWith(stoppedNodes)) {
+      System.out.println("Starting " + String.join(" ", NodeSelection.listNames(stoppedNodes)));
+      ConcurrentTasks.runTasks(stoppedNodes, Duration.ZERO, restarter::restartNode);
+    }
     readiness.awaitNodes();
     for (Role role : plan.listRoles()) {
       if (role == Role.DATANODE) {

@@ -55,6 +55,8 @@ class RestartPlanTest {
         new RestartPlan(nodes, NodeSelection.selectNodes(nodes, List.of("127.0.0.6", "namenode")));
 
     assertThat(plan.listRoles()).containsExactly(Role.NAMENODE, Role.DATANODE, Role.SERVER);
+    assertThat(plan.hasStepWith(nameNodes.subList(0, 1))).isTrue();
+    assertThat(plan.hasStepWith(nameNodes)).isFalse();
     assertThat(plan.listSteps(Role.NAMENODE, Optional.of(nameNodes.get(0))))
         .containsExactly(List.of(nameNodes.get(1)), List.of(nameNodes.get(0)));
   }

@@ -79,6 +79,25 @@ class BusyRangeMoveTest {
     table.verifyRowsAcrossPowerLoss();
   }
 
+  @Test
+  void drainOntoEmptyServersStartsWithOneRange() throws IOException {
+    String owner = table.findOwner("row");
+    for (int index = 1; index <= 5; index++) {
+      table.splitRange("row-" + index);
+    }
+    table.moveAllRanges(owner);
+    long earlierCloseCount = simulation.getProbeCount("assignment.close-requested");
+    Breakpoint firstClose = simulation.addBreakpoint("range.before-close-commit");
+
+    CompletableFuture<?> drain = startDrain();
+    cluster.runUntil(firstClose::isReached);
+
+    assertThat(simulation.getProbeCount("assignment.close-requested") - earlierCloseCount).isOne();
+    firstClose.resume();
+    simulation.await(drain);
+    table.verifyRows();
+  }
+
   private CompletableFuture<?> startDrain() {
     return cluster
         .getAdmin()

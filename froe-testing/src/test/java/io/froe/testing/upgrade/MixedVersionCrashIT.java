@@ -29,6 +29,8 @@ final class MixedVersionCrashIT {
   void losesNoWrite() throws IOException {
     try (MixedCluster cluster = new MixedCluster(MixedVersionCrashIT.class);
         MixedLoad load = new MixedLoad(cluster)) {
+      // As after a failed step, which the next run must resume.
+      cluster.getLauncher().killNode("zookeeper-0");
       cluster.upgradeNodes(String.join(" ", UPGRADED_NODES));
 
       // Only the previous release remains to seal, split and replay these logs.
