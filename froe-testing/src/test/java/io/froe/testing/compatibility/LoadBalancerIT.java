@@ -9,6 +9,7 @@ import io.froe.daemon.config.Role;
 import io.froe.runtime.process.PortRange;
 import io.froe.runtime.process.Ports;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -35,7 +36,8 @@ final class LoadBalancerIT {
       for (int index = 0; index <= STOPPING_SERVER_COUNT; index++) {
         int port = ports.getFirstPort() + 2 * index;
         servers.add(new Node("server-" + index, Role.SERVER, "rack", HOST, port, directory));
-        HttpServer readiness = HttpServer.create(new InetSocketAddress(HOST, port + 1), 0);
+        HttpServer readiness =
+            HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port + 1), 0);
         readiness.createContext("/ready", exchange -> exchange.sendResponseHeaders(200, -1));
         readiness.start();
         resources.register(() -> readiness.stop(0));
@@ -47,7 +49,8 @@ final class LoadBalancerIT {
       int balancerPort = URI.create("//" + balancer.getEndpoint()).getPort();
 
       for (int index = 0; index < 10; index++) {
-        Socket client = resources.register(new Socket(HOST, balancerPort));
+        Socket client =
+            resources.register(new Socket(InetAddress.getLoopbackAddress(), balancerPort));
         assertThat(client.getInputStream().read()).as("connection " + index).isEqualTo(GREETING);
       }
     }
