@@ -232,9 +232,16 @@ final class ConfirmingRpcServer extends NameNodeRpcServer {
     confirmRefusal(() -> super.rename2(source, destination, options));
   }
 
+  /** Its "not found" makes a DataNode delete a segment, so a single NameNode confirms it too. */
   @Override
   public void setTimes(String path, long modificationTime, long accessTime) throws IOException {
-    confirmRefusal(() -> super.setTimes(path, modificationTime, accessTime));
+    rollbackDetector.checkInodePath(path);
+    try {
+      super.setTimes(path, modificationTime, accessTime);
+    } catch (FileNotFoundException e) {
+      barrier.confirmResponse();
+      throw e;
+    }
   }
 
   @Override

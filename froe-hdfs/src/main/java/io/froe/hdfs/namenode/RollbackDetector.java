@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.primitives.Longs;
 import io.froe.hdfs.config.HdfsDaemonSettings;
+import java.io.IOException;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.protocol.Block;
 import org.apache.hadoop.hdfs.server.blockmanagement.BlockIdManager;
@@ -20,6 +21,7 @@ final class RollbackDetector {
   private static final Logger logger = LoggerFactory.getLogger(RollbackDetector.class);
   private static final String OVERRIDE_KEY = HdfsDaemonSettings.ACCEPT_OLD_DISK.key();
   private static final long MIN_SKIPPED_ID_COUNT = 1L << 32;
+  private static final String INODE_PATH_PREFIX = "/.reserved/.inodes/";
 
   private final FSNamesystem namesystem;
   private final boolean isEnabled;
@@ -46,6 +48,23 @@ final class RollbackDetector {
             + MIN_SKIPPED_ID_COUNT;
     ids.setLastAllocatedContiguousBlockId(lastId);
     ids.setGenerationStamp(lastId);
+  }
+
+  /**
+   * Throws if {@code path} names an inode ID that this NameNode has never issued. A DataNode asks
+   * for the markers of its segments before its block report, and may have no later block.
+   */
+  void checkInodePath(String path) throws IOException {
+    if (!isEnabled || !path.startsWith(INODE_PATH_PREFIX)) {
+      return;
+    }
+    Long inodeId = Longs.tryParse(path.substring(INODE_PATH_PREFIX.length()));
+    long lastInodeId = namesystem.getFSDirectory().getLastInodeId();
+    if (inodeId != null && inodeId > lastInodeId) {
+      throw new IOException(
+          "inodeId=%d exceeds lastInodeId=%d, so this NameNode may have an old disk"
+              .formatted(inodeId, lastInodeId));
+    }
   }
 
   void checkReport(StorageBlockReport report) {

@@ -22,9 +22,7 @@ public final class StalledEditLogPlugin
     DaemonThreads.startThread(
         "stalled-edit-log",
         () -> {
-          while (Files.notExists(markerFile)) {
-            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
-          }
+          awaitFile(markerFile);
           ReportingJournalManager.installListener(new Configuration(false), this);
         });
   }
@@ -43,4 +41,10 @@ public final class StalledEditLogPlugin
 
   @Override
   public void close() {}
+
+  static void awaitFile(Path file) {
+    while (Files.notExists(file)) {
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
+    }
+  }
 }

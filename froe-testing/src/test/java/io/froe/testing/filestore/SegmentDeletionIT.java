@@ -1,0 +1,122 @@
+package io.froe.testing.filestore;
+
+import static io.froe.testing.filestore.HdfsFixture.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.froe.cli.cluster.Node;
+import io.froe.runtime.Environment;
+import io.froe.runtime.process.Polling;
+import io.froe.testing.chaos.SegmentReplicaFile;
+import io.froe.testing.cluster.StalledEditLogPlugin;
+import io.froe.testing.cluster.StalledLocalEditLogPlugin;
+import io.froe.testing.filestore.HdfsFixture.CountingLog;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** I11: a marker that a single NameNode does not find may not have been deleted durably. */
+@Tag("full")
+class SegmentDeletionIT {
+  /** A DataNode checks each of its few replicas several times within this duration. */
+  private static final Duration COLLECTION_DURATION = Duration.ofSeconds(6);
+
+  @TempDir private Path directory;
+  private HdfsFixture hdfs;
+  private Node nameNode;
+
+  @BeforeEach
+  void startHdfs() throws IOException {
+    Map<String, String> settings =
+        Map.of(
+            "log.use-segments",
+            "true",
+            "hdfs.dfs.namenode.plugins",
+            StalledLocalEditLogPlugin.class.getName(),
+            "hdfs." + StalledEditLogPlugin.MARKER_KEY,
+            directory.resolve("stalled").toString());
+    hdfs = new HdfsFixture(directory, 3, /* isHighlyAvailable= */ false, settings);
+    nameNode = hdfs.cluster.getNode("namenode-0");
+  }
+
+  @AfterEach
+  void stopHdfs() throws IOException {
+    hdfs.killNodes(List.of(nameNode));
+    hdfs.close();
+  }
+
+  @Test
+  void keepsReplicasUntilTheReplacementOfTheirSegmentIsSynced() throws IOException {
+    String path = writeSegment();
+    List<SegmentReplicaFile> replicas = hdfs.findSegmentReplicas(path);
+    hdfs.store.createLogFile("/copy", 512, Set.of()).close();
+    Path stallFile = Files.createFile(directory.resolve("stalled"));
+    Polling.waitUntil("the edit log stalls", TIMEOUT, () -> Files.notExists(stallFile));
+
+    CompletableFuture<Boolean> replacement =
+        Environment.submitTask(
+            hdfs.environment.createExecutor("replace", 1),
+            () -> {
+              hdfs.store.replaceSegment(path, "/copy");
+              return true;
+            });
+
+    Polling.waitUntil("the rename is visible", TIMEOUT, () -> !hdfs.store.exists("/copy"));
+    assertReplicasStay(replicas);
+    assertThat(replacement).isNotDone();
+  }
+
+  @Test
+  void keepsReplicasThatAreLaterThanTheNameNodeDisk() throws IOException {
+    Path disk = nameNode.dataDirectory();
+    Path image = directory.resolve("old");
+    hdfs.cluster.pauseNode(nameNode.name());
+    FileUtils.copyDirectory(disk.toFile(), image.toFile());
+    hdfs.cluster.resumeNode(nameNode.name());
+    List<SegmentReplicaFile> replicas = hdfs.findSegmentReplicas(writeSegment());
+    hdfs.killNodes(hdfs.cluster.getNodes());
+    FileUtils.deleteDirectory(disk.toFile());
+    Files.move(image, disk);
+    // Like the node of a fourth replica, it then has no block that reveals the old disk.
+    Node dataNode = replicas.get(0).node();
+    deleteBlocks(dataNode);
+
+    hdfs.startNodes(List.of(nameNode, dataNode));
+
+    assertReplicasStay(replicas);
+    assertThat(hdfs.store.fetchStatus().isInSafeMode()).isFalse();
+  }
+
+  private String writeSegment() throws IOException {
+    CountingLog log = hdfs.startLog("/log");
+    log.writeRecords(100);
+    log.stopWriterTasks();
+    return log.getCurrentPath();
+  }
+
+  private void assertReplicasStay(List<SegmentReplicaFile> replicas) {
+    hdfs.environment.sleep(COLLECTION_DURATION);
+    assertThat(replicas).hasSize(3).allMatch(replica -> Files.exists(replica.path()));
+  }
+
+  private static void deleteBlocks(Node node) throws IOException {
+    try (Stream<Path> files = Files.walk(node.dataDirectory().resolve("blocks/current"))) {
+      for (Path file : files.toList()) {
+        if (file.getFileName().toString().startsWith("blk_")) {
+          Files.delete(file);
+        }
+      }
+    }
+  }
+}
