@@ -144,3 +144,15 @@ earlier fault had restarted. In those that we traced, the VM was at most 12% idl
 threads; in the longest, a catalog commit alone took 543 ms. We expect separate machines to do better,
 but did not measure them. Letting the destination open a range's files before the close is still untried.
 Reads, forwarding and the directory check were the cause in no timeline.
+
+## Syncs just under the timeout
+
+`simulate --seed 59 --wide-rows` paused a healthy server's ranges for 41.6 s. One DataNode's disk was stalled, and the log switched to a file on another whose syncs took 279 ms, below the timeout of 300 ms. With that seed's `log.max-sync-size` of 2 KB, the backlog grew until no request met its deadline.
+
+The health view evicted the second node only after 41 s. It probes each node with its two successors, so two faulty nodes that are three apart among six leave no fast pipeline for comparison.
+
+| Option | Verdict |
+|---|---|
+| Vary the partners of the probes | Not built. The seed also has a takeover, and five bad rounds after it already exceed the limit of 10 s. The late eviction therefore remains |
+| Leave every file whose syncs are persistently slow | Not run. It costs files in each overload of all DataNodes |
+| Leave such a file only while it has a backlog | Chosen: `BacklogDetector`. With the defaults, that needs syncs of 4 MB that take over 240 ms |

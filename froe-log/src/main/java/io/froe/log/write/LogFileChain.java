@@ -70,6 +70,7 @@ final class LogFileChain {
   private final Executor syncExecutor;
   private final Executor standbyExecutor;
   private final SyncTimeout syncTimeout;
+  private final BacklogDetector backlogDetector;
   private final long fileSize;
   private final long maxSyncSize;
   private final Runnable onChange;
@@ -95,6 +96,8 @@ final class LogFileChain {
   private boolean isReplacingStandby;
   // The pipelined sync whose batches a task is still writing.
   private long unwrittenOrdinal = -1;
+  // Whether the last sync began with more unsent bytes than it could write.
+  private boolean hasBacklog;
   private boolean isWatchdogScheduled;
   private boolean isClosed;
 
@@ -113,6 +116,7 @@ final class LogFileChain {
     syncExecutor = environment.createExecutor("log-sync", SYNC_THREAD_COUNT);
     standbyExecutor = environment.createExecutor("log-standby", 1);
     syncTimeout = new SyncTimeout(settings.get(LogSettings.SLOW_SYNC_TIMEOUT));
+    backlogDetector = new BacklogDetector(settings.get(LogSettings.SLOW_SYNC_TIMEOUT));
     fileSize = settings.get(LogSettings.FILE_SIZE);
     maxSyncSize = settings.get(LogSettings.MAX_SYNC_SIZE);
     syncTimer = environment.getMeterRegistry().timer("froe.log.sync");
@@ -208,6 +212,7 @@ final class LogFileChain {
     if (room < Chunks.LENGTH || (hasRecords && batches.isEmpty())) {
       return false;
     }
+    hasBacklog = queue.getEndPosition() - startPosition > maxSyncSize;
     submitSync(file, startPosition, batches);
     return true;
   }
@@ -261,6 +266,8 @@ final class LogFileChain {
         && (current == null
             || isRollRequested
             || isFull(current)
+            || (backlogDetector.isSwitchDue()
+                && supplier.getOverloadDetector().getMinTimeout().isZero())
             || countUnhealthyNodes(standby) < countUnhealthyNodes(current)
             || (supplier.isInferior(current) && !supplier.isInferior(standby)));
   }
@@ -416,7 +423,10 @@ final class LogFileChain {
         abandonedSync != null
             && (!abandonedSync.result().isDone()
                 || abandonedSync.result().isCompletedExceptionally());
-    syncTimeout.recordSuccess(sync.startNanos(), environment.getMonotonicNanos(), hasOvertaken);
+    long nowNanos = environment.getMonotonicNanos();
+    syncTimeout.recordSuccess(sync.startNanos(), nowNanos, hasOvertaken);
+    backlogDetector.recordSync(
+        nowNanos - sync.startNanos(), sync.endPosition() - syncedPosition, hasBacklog);
     abandonedSync = null;
     finishedSyncs.add(sync);
     syncedPosition = sync.endPosition();
@@ -490,6 +500,7 @@ final class LogFileChain {
   private void switchToFile(LogFile file) {
     current = file;
     standby = null;
+    backlogDetector.recordSwitch();
     currentFileNumber = file.getNumber();
     fileNumbersByStartPosition.put(syncedPosition, file.getNumber());
     if (fileNumbersByStartPosition.size() > MAX_INDEXED_FILE_COUNT) {
