@@ -26,6 +26,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | Entry | Outcome |
 |---|---|
 | [The log on HDFS](decisions/log-on-hdfs.md) | HDFS instead of BookKeeper, with a checksum and an index in each 512-byte chunk |
+| [The log service](decisions/log-service.md) | Segments in the DataNodes halve a write's latency. They are not the default yet |
 | [Group commit](decisions/log-group-commit.md) | Sync at once, and compress with LZ4 |
 | [Sealing without lease recovery](decisions/sealing-without-lease-recovery.md) | Open files stay open, are fenced on the DataNodes, and are copied |
 | [The fence inside the DataNodes](decisions/replica-fence.md) | Froe's own protocol on the DataNode's IPC port |
@@ -44,6 +45,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [Backups and undeletion](decisions/backups.md) | Both are ranges without owners, which share the table's files |
 | [Changes of tables](decisions/schema-change-order.md) | Check that all servers answer, suspend the table, then commit |
 | [Two releases in one cluster](decisions/cluster-version.md) | The catalog has a version, which only the operator raises |
+| [Rolling upgrades](decisions/rolling-upgrades.md) | A rack at a time, tested with the binaries of 6d95c1a5 |
+| [Moves of busy ranges](decisions/busy-range-moves.md) | A closing range needs fewer flushes, and none is paced |
 | [Balancing](decisions/balancing.md) | One weight for range count and load |
 | [Cluster time](decisions/cluster-time.md) | A majority confirms the time; without one, max-age tables refuse reads |
 | [Retention time](decisions/retention-time.md) | The catalog keeps a rate-limited time for discarding cells |
@@ -359,6 +362,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The second ping made writes of distant clients fail](bugs/second-ping-fails-distant-writes.md)
 - [A second `catalog restore` from one copy reused terms and IDs](bugs/second-restore-reuses-ids.md)
 - [A slow server was never evicted while another served a long probation](bugs/second-slow-server.md)
+- [DataNodes deleted needed segments on the answer of a single NameNode](bugs/segment-deleted-without-durable-deletion.md)
 - [A server that received no large packet of the coordinator did not open its new ranges](bugs/server-receives-no-assignments.md)
 - [A server with another `store.root` acknowledged writes that could not be recovered](bugs/server-with-wrong-root.md)
 - [A delete on a slow link was applied after its timeout](bugs/slow-link-late-delete.md)

@@ -34,6 +34,17 @@ In the run with 29 ms, the paused node was probably in neither log. Three of fou
 it hides a pause. CPU time fell by only about a fifth: a sync is much cheaper, but there are over twice as many, about one
 for each `log.busy-sync-interval`. A longer interval trades latency for CPU time.
 
+On an otherwise idle 32-core VM, bff4b9b1 alternated with 6d95c1a5, three runs each. The first command had `--datanodes 6`, warm-ups
+of 22 and 6 s, and durations of 7 and 5 s. The second had its default DataNodes and durations.
+
+| | 6d95c1a5 | 3 of 3 | 3 of 4 |
+|---|---|---|---|
+| One write at a time: p50 ms | 1.87, 1.78, 2.47 | 0.88, 0.82, 0.82 | 0.91, 0.87, 0.84 |
+| 3,750 writes/s in batches of 3: p50 ms | 3.7, 3.1, 4.4 | 1.7, 1.7, 1.7 | 1.7, 1.7, 1.7 |
+| Its p99 ms | 15.2, 10.8, 12.4 | 4.6, 4.4, 5.5 | 3.7, 3.6, 3.1 |
+| Its CPU s per million writes | 481, 436, 447 | 365, 351, 366 | 413, 411, 385 |
+| Longest log write beside a paused DataNode, ms | 215, 28, 217 | 216, 16, 213 | 6, 15, 9 |
+
 A cold split of 480 MB in 30 files healed in 5.4 and 3.3 s from segments, and in 4.2 and 4.4 s from HDFS files (7930b75c, `bench
 recovery` without standbys). With 3,000 writes/s on the same four cores it took 9.6 against 7.5 s, in one run each. That is too noisy
 to show parity. On one machine, HDFS files are also read straight from their block files, and segments are not.
