@@ -29,8 +29,8 @@ the flushes of each close, which include splits and the balancer's moves. Each f
 | 6d95c1a5 | 1.3 s | 7.9 s | 8 of 64 |
 | The same without cause 1: `range.write-suspension-timeout=10s` | 1.2 s | 3.0 s | 0 of 33 |
 | The same without cause 2: `flush.recovered-bytes-per-second=0` | 1.4 s | 5.5 s | 5 of 69 |
-| `79654602` with both fixes and the slow start of drains reverted | 1.8 s | 5.5 s | 1 of 33 |
-| `79654602` | 1.1 s | 3.9 s | 0 of 70 |
+| `a061b62f` with both fixes and the slow start of drains reverted | 1.8 s | 5.5 s | 1 of 33 |
+| `a061b62f` | 1.1 s | 3.9 s | 0 of 70 |
 
 The whole `admin drain` command took 9 to 13 s in every run, so the fixes shorten the slowest moves, but did
 not measurably shorten a drain. No drain failed, also on 6d95c1a5. The original test's faults may

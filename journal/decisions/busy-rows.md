@@ -25,9 +25,9 @@ The first four were rejected by reasoning.
 
 ## Results
 
-One shared VM. Four cores ran two servers of 1.5 GB, three DataNodes and the clients, with the log on HDFS. A separate generator, whose additions had one value, preceded `bench busy-rows`. Each load had 16 calls in flight for 4 s, so the JIT compiler was still busy, and mean log syncs ranged from 1.5 to 10 ms. 43043bed alternated with 6caa28a3; 6d95c1a5 ran before and after them. Figures are rows a second, in thousands.
+One shared VM. Four cores ran two servers of 1.5 GB, three DataNodes and the clients, with the log on HDFS. A separate generator, whose additions had one value, preceded `bench busy-rows`. Each load had 16 calls in flight for 4 s, so the JIT compiler was still busy, and mean log syncs ranged from 1.5 to 10 ms. 03e9c38f alternated with 6caa28a3; 6d95c1a5 ran before and after them. Figures are rows a second, in thousands.
 
-| load | 6caa28a3 | 6d95c1a5 | 43043bed | this change alone (6cc9de53), one run |
+| load | 6caa28a3 | 6d95c1a5 | 03e9c38f | this change alone (3afb87aa), one run |
 |---|---|---|---|---|
 | batches that add to 50 rows | 59, 77, 96 | 26, 21, 16 | 46, 56, 67 | 52 |
 | the same beside the distant client | 70, 58, 103 | 14, 12, 15 | 70, 98, 108 | 121 |

@@ -26,7 +26,7 @@ The causes: only whole files had time bounds; a series block decoded all or noth
 
 ## Results
 
-Commit 5d97433e on an otherwise idle 32-core VM.
+Commit ecb3d49c on an otherwise idle 32-core VM.
 
 `FleetScanBenchmark` with 5 million two-decimal doubles in five flushes; 5% are late, 1% repeated, and one clock in a thousand is years ahead. Times are CPU ms on one thread, each the median of seven scans in one process. Version 2 is read by the same code, which separates the format's gain (first to second figure) from that of runs (second to third). The files are in memory.
 
@@ -43,7 +43,7 @@ A compaction now shrinks the files, and no longer slows the time filter. Shared 
 
 Through a cluster, alternating with 6d95c1a5, three runs each: `bench telemetry --servers 3 --datanodes 3 --memory 4GB --ranges 12 --set flush.size=32MB --max-age 15s --duration 15s --query-duration 5s --history-devices 600`. That commit also has the new write admission.
 
-| | 6d95c1a5 | 5d97433e |
+| | 6d95c1a5 | ecb3d49c |
 |---|---|---|
 | Bytes for each value: a row for each day; for each sample | 2.39 to 2.40; 1.05 | 0.35; 1.04 |
 | Day rows, queries/s: latest | 8,169 to 8,476 | 10,468 to 11,734 |

@@ -12,7 +12,7 @@ with its own service took 0.44 ms. [Log service](../../docs/internals/log-servic
 
 ## Measurements
 
-Commit d8e5043e against 6d95c1a5, three alternating runs. All processes shared four cores and one disk of a VM whose other
+Commit 59b102fa against 6d95c1a5, three alternating runs. All processes shared four cores and one disk of a VM whose other
 cores were saturated, so trust the ratios more than the times. Segments need `--set log.use-segments=true --set log.segment-replicas=N`.
 
 ```sh
@@ -34,7 +34,7 @@ In the run with 29 ms, the paused node was probably in neither log. Three of fou
 it hides a pause. CPU time fell by only about a fifth: a sync is much cheaper, but there are over twice as many, about one
 for each `log.busy-sync-interval`. A longer interval trades latency for CPU time.
 
-On an otherwise idle 32-core VM, bff4b9b1 alternated with 6d95c1a5, three runs each. The first command had `--datanodes 6`, warm-ups
+On an otherwise idle 32-core VM, 9da74f74 alternated with 6d95c1a5, three runs each. The first command had `--datanodes 6`, warm-ups
 of 22 and 6 s, and durations of 7 and 5 s. The second had its default DataNodes and durations.
 
 | | 6d95c1a5 | 3 of 3 | 3 of 4 |
@@ -45,7 +45,7 @@ of 22 and 6 s, and durations of 7 and 5 s. The second had its default DataNodes 
 | Its CPU s per million writes | 481, 436, 447 | 365, 351, 366 | 413, 411, 385 |
 | Longest log write beside a paused DataNode, ms | 215, 28, 217 | 216, 16, 213 | 6, 15, 9 |
 
-A cold split of 480 MB in 30 files healed in 5.4 and 3.3 s from segments, and in 4.2 and 4.4 s from HDFS files (7930b75c, `bench
+A cold split of 480 MB in 30 files healed in 5.4 and 3.3 s from segments, and in 4.2 and 4.4 s from HDFS files (6b7bea16, `bench
 recovery` without standbys). With 3,000 writes/s on the same four cores it took 9.6 against 7.5 s, in one run each. That is too noisy
 to show parity. On one machine, HDFS files are also read straight from their block files, and segments are not.
 

@@ -17,7 +17,7 @@ A segment has one list of columns. An edit with another list starts a new segmen
 
 ## Results
 
-`FleetScanBenchmark` on 5d97433e, with the method of [columnar reads](columnar-reads.md): one memtable of a million values, with keys of 30 bytes.
+`FleetScanBenchmark` on ecb3d49c, with the method of [columnar reads](columnar-reads.md): one memtable of a million values, with keys of 30 bytes.
 
 | Entries; samples; samples as runs | Bytes for each value | All cells, ms | One metric | Last 5 minutes |
 |---|---|---|---|---|
