@@ -26,8 +26,8 @@ record ProcessResources(
     Executor durabilityExecutor,
     Executor verificationExecutor,
     Executor adminExecutor) {
-  /** A seal mostly waits, and a rack loss or a cold start needs many at once. */
-  private static final int SEAL_THREAD_COUNT = 256;
+  /** A seal mostly waits, without limit if it lacks replicas. A cold start has one per server. */
+  private static final int SEAL_THREAD_COUNT = 1024;
 
   private static final int GC_THREAD_COUNT = 4;
 

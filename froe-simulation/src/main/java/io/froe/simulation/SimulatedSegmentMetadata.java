@@ -4,11 +4,14 @@ import static io.froe.runtime.filestore.FileStore.REPLICA_COUNT;
 import static java.util.Objects.requireNonNull;
 
 import io.froe.logservice.client.SegmentMetadata;
+import io.froe.protocol.LogListing;
 import io.froe.protocol.SegmentDescriptor;
 import io.froe.protocol.SegmentNode;
+import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.PlacementPreference;
 import io.froe.runtime.filestore.PlacementPreference.Candidate;
 import java.io.IOException;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -123,6 +126,38 @@ final class SimulatedSegmentMetadata implements SegmentMetadata {
         FileOperation.SEGMENT_METADATA,
         path,
         () -> Optional.ofNullable(hdfs.findSegment(path)).map(segment -> segment.descriptor));
+  }
+
+  @Override
+  public Optional<LogListing> fetchListing(String directory) throws IOException {
+    return calls.call(FileOperation.LIST, directory, () -> Optional.of(createListing(directory)));
+  }
+
+  private LogListing createListing(String directory) throws IOException {
+    LogListing.Builder listing = LogListing.newBuilder();
+    Set<SegmentNode> nodes = new LinkedHashSet<>();
+    Set<String> closedNames = hdfs.namespace.listClosedFiles(directory);
+    for (FileEntry file : hdfs.namespace.listDirectory(directory)) {
+      LogListing.Entry.Builder entry =
+          listing
+              .addEntriesBuilder()
+              .setName(file.name())
+              .setIsDirectory(file.isDirectory())
+              .setLength(file.length())
+              .setIsClosed(closedNames.contains(file.name()));
+      if (!file.isDirectory()) {
+        Optional.ofNullable(hdfs.findSegment(directory + "/" + file.name()))
+            .map(segment -> segment.descriptor)
+            .ifPresent(
+                descriptor -> {
+                  entry.setSegmentDescriptor(descriptor.toByteString());
+                  nodes.addAll(descriptor.getNodesList());
+                });
+      }
+    }
+    nodes.forEach(
+        node -> listing.addLiveNodesBuilder().setNode(node).setRack(locateNode(node).rack()));
+    return listing.build();
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.froe.log.LogFileNames;
 import io.froe.runtime.Environment;
 import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.filestore.ListedFile;
 import io.froe.runtime.filestore.LogReplica;
 import io.froe.runtime.filestore.UnlistedReplicasException;
 import java.io.FileNotFoundException;
@@ -11,7 +12,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
@@ -41,15 +41,13 @@ record OpenLogScan(Environment environment, Executor executor, FileStore fileSto
       throws IOException {
     List<String> subdirectories = new ArrayList<>();
     try {
-      List<FileEntry> entries = fileStore.listDirectory(directory);
-      Set<String> closedNames = fileStore.listClosedFiles(directory);
-      for (FileEntry entry : entries) {
+      for (ListedFile file : fileStore.listLogFiles(directory)) {
+        FileEntry entry = file.getEntry();
         String path = directory + "/" + entry.name();
         if (entry.isDirectory()) {
           subdirectories.add(path);
-        } else if (LogFileNames.parseFileNumber(entry.name()).isPresent()
-            && !closedNames.contains(entry.name())) {
-          replicasByPath.put(path, listReplicas(path));
+        } else if (LogFileNames.parseFileNumber(entry.name()).isPresent() && !file.isClosed()) {
+          replicasByPath.put(path, listReplicas(file));
         }
       }
       return subdirectories;
@@ -58,9 +56,9 @@ record OpenLogScan(Environment environment, Executor executor, FileStore fileSto
     }
   }
 
-  private List<LogReplica> listReplicas(String path) throws IOException {
+  private static List<LogReplica> listReplicas(ListedFile file) throws IOException {
     try {
-      return fileStore.listLogReplicas(path);
+      return file.listReplicas();
     } catch (FileNotFoundException | UnlistedReplicasException e) {
       return List.of();
     }

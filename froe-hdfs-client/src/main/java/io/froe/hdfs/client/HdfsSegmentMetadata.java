@@ -2,6 +2,7 @@ package io.froe.hdfs.client;
 
 import com.google.common.net.HostAndPort;
 import io.froe.logservice.client.SegmentMetadata;
+import io.froe.protocol.LogListing;
 import io.froe.protocol.SegmentDescriptor;
 import io.froe.protocol.SegmentNode;
 import io.froe.rpc.server.security.NodeCredentials;
@@ -18,6 +19,7 @@ import org.apache.hadoop.fs.XAttrSetFlag;
 import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
+import org.apache.hadoop.hdfs.protocol.XAttrNotFoundException;
 import org.apache.hadoop.ipc.RemoteException;
 import org.apache.hadoop.security.UserGroupInformation;
 
@@ -25,6 +27,9 @@ import org.apache.hadoop.security.UserGroupInformation;
 public final class HdfsSegmentMetadata implements SegmentMetadata {
   /** The suffix is the version of the format. */
   public static final String DESCRIPTOR_ATTRIBUTE = "user.segment-1";
+
+  /** The NameNode computes this attribute of a directory: a {@link LogListing}. */
+  public static final String LISTING_ATTRIBUTE = "user.log-listing-1";
 
   /** The distance of a DataNode's log service port from its data port. */
   public static final int PORT_OFFSET = 3;
@@ -142,6 +147,20 @@ public final class HdfsSegmentMetadata implements SegmentMetadata {
   }
 
   @Override
+  public Optional<LogListing> fetchListing(String directory) throws IOException {
+    byte[] value;
+    try {
+      value = client.getXAttr(pathResolver.apply(directory), LISTING_ATTRIBUTE);
+    } catch (RemoteException e) {
+      if (e.getClassName().equals(XAttrNotFoundException.class.getName())) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+    return value == null ? Optional.empty() : Optional.of(LogListing.parseFrom(value));
+  }
+
+  @Override
   public void replaceFile(String source, String destination) throws IOException {
     client.rename(
         pathResolver.apply(source), pathResolver.apply(destination), Options.Rename.OVERWRITE);
@@ -164,7 +183,7 @@ public final class HdfsSegmentMetadata implements SegmentMetadata {
     return status;
   }
 
-  private static SegmentNode convertNode(DatanodeInfo node) {
+  public static SegmentNode convertNode(DatanodeInfo node) {
     return SegmentNode.newBuilder()
         .setId(node.getDatanodeUuid())
         .setName(node.getXferAddr())

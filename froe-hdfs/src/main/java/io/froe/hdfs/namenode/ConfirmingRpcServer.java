@@ -186,6 +186,10 @@ final class ConfirmingRpcServer extends NameNodeRpcServer {
   /** A segment's descriptor is valid even if it is stale, because only its close is ever added. */
   @Override
   public List<XAttr> getXAttrs(String path, List<XAttr> attributes) throws IOException {
+    if (LogDirectoryLister.isRequested(attributes)) {
+      return confirmCall(
+          () -> new LogDirectoryLister(this, namesystem).listDirectory(path), result -> true);
+    }
     return confirmCall(
         () -> super.getXAttrs(path, attributes),
         result ->

@@ -21,6 +21,10 @@ record Segment(
     return descriptor.hasClosedLength();
   }
 
+  List<String> listHosts() {
+    return replicas.stream().map(replica -> replica.node().getHost()).toList();
+  }
+
   /** Opens the first {@code length} bytes. It prefers a replica on {@code localHost}, or any. */
   ReadableFile openPrefix(long length, String localHost, boolean verifiesChecksums) {
     List<SegmentReplica> sources = new ArrayList<>(replicas);

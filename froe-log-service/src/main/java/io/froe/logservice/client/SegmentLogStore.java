@@ -6,6 +6,7 @@ import io.froe.protocol.SegmentRequest;
 import io.froe.runtime.Environment;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.ForwardingFileStore;
+import io.froe.runtime.filestore.ListedFile;
 import io.froe.runtime.filestore.LogReplica;
 import io.froe.runtime.filestore.PipelinedFile;
 import io.froe.runtime.filestore.Quorum;
@@ -27,6 +28,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Adds segments to a store of HDFS files. A call with the path of a marker acts on its segment, so
@@ -177,11 +179,8 @@ public class SegmentLogStore extends ForwardingFileStore {
   @Override
   public List<LogReplica> listLogReplicas(String path) throws IOException {
     Optional<Segment> segment = markers.findSegment(path);
-    List<? extends LogReplica> replicas =
-        segment.isPresent() ? segment.get().replicas() : files.listLogReplicas(path);
-    return replicas.stream()
-        .<LogReplica>map(replica -> new DeclarableReplica(replica, metadata))
-        .toList();
+    return DeclarableReplica.wrapReplicas(
+        segment.isPresent() ? segment.get().replicas() : files.listLogReplicas(path), metadata);
   }
 
   @Override
@@ -192,17 +191,24 @@ public class SegmentLogStore extends ForwardingFileStore {
 
   @Override
   public Set<String> listClosedFiles(String path) throws IOException {
-    // In this order, each closed marker has its length in the later listing.
-    Set<String> names = new TreeSet<>(files.listClosedFiles(path));
-    markers
-        .listSegments(path)
-        .forEach(
-            (name, segment) -> {
-              if (!segment.isClosed()) {
-                names.remove(name);
-              }
-            });
-    return names;
+    return listLogFiles(path).stream()
+        .filter(ListedFile::isClosed)
+        .map(file -> file.getEntry().name())
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  @Override
+  public List<ListedFile> listLogFiles(String directory) throws IOException {
+    return markers.listEntries(directory).stream()
+        .<ListedFile>map(
+            entry ->
+                new ListedLogFile(
+                    files,
+                    metadata,
+                    network.localHost,
+                    directory + "/" + entry.file().name(),
+                    entry))
+        .toList();
   }
 
   @Override
@@ -240,11 +246,8 @@ public class SegmentLogStore extends ForwardingFileStore {
 
   @Override
   public List<String> getReplicaHosts(String path) throws IOException {
-    Optional<Segment> listed = markers.findListedSegment(path);
-    Optional<Segment> segment = listed.isPresent() ? listed : markers.findSegment(path);
-    return segment.isPresent()
-        ? segment.get().replicas().stream().map(replica -> replica.node().getHost()).toList()
-        : files.getReplicaHosts(path);
+    Optional<Segment> segment = markers.findSegment(path);
+    return segment.isPresent() ? segment.get().listHosts() : files.getReplicaHosts(path);
   }
 
   private ReadableFile resolveMarker(String path, ReadableFile file, boolean verifiesChecksums)
@@ -253,8 +256,7 @@ public class SegmentLogStore extends ForwardingFileStore {
       return file;
     }
     file.close();
-    Optional<Segment> listed = markers.findListedSegment(path);
-    Optional<Segment> segment = listed.isPresent() ? listed : markers.readSegment(path);
+    Optional<Segment> segment = markers.readSegment(path);
     // A copy may just have replaced the segment.
     return segment.isPresent()
         ? segment

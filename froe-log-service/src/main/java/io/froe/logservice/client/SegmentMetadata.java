@@ -1,5 +1,6 @@
 package io.froe.logservice.client;
 
+import io.froe.protocol.LogListing;
 import io.froe.protocol.SegmentDescriptor;
 import io.froe.protocol.SegmentNode;
 import java.io.IOException;
@@ -55,6 +56,12 @@ public interface SegmentMetadata {
   void storeDescriptor(String path, SegmentDescriptor descriptor) throws IOException;
 
   Optional<SegmentDescriptor> readDescriptor(String path) throws IOException;
+
+  /**
+   * Lists {@code directory} in one call. Returns empty if the NameNode is of an earlier release, or
+   * the directory is too large.
+   */
+  Optional<LogListing> fetchListing(String directory) throws IOException;
 
   /**
    * Renames {@code source} atomically, and deletes the file at {@code destination} in that step.

@@ -15,6 +15,7 @@ import io.froe.runtime.filestore.ReplicaReport;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /** The replica on {@code node} of the segment whose marker is at {@code path}. */
 record SegmentReplica(
@@ -46,11 +47,12 @@ record SegmentReplica(
 
   @Override
   public ReplicaReport fenceReplica() throws IOException {
-    return client
-        .getEnvironment()
-        .await(
-            requestReport(
-                SegmentRequest.newBuilder().setFence(SegmentRequest.Fence.getDefaultInstance())));
+    return client.getEnvironment().await(requestFence());
+  }
+
+  @Override
+  public CompletableFuture<ReplicaReport> startFence(Executor executor) {
+    return requestFence();
   }
 
   @Override
@@ -83,6 +85,11 @@ record SegmentReplica(
   @Override
   public String toString() {
     return path + "@" + getNodeName();
+  }
+
+  private CompletableFuture<ReplicaReport> requestFence() {
+    return requestReport(
+        SegmentRequest.newBuilder().setFence(SegmentRequest.Fence.getDefaultInstance()));
   }
 
   private CompletableFuture<ReplicaReport> requestReport(SegmentRequest.Builder request) {

@@ -51,8 +51,7 @@ final class FenceRound {
     startNanos = environment.getMonotonicNanos();
     quorum = Quorum.getQuorumOf(replicas);
     for (LogReplica replica : replicas) {
-      pendingRequests.add(
-          new Request(replica, Environment.submitTask(executor, replica::fenceReplica)));
+      pendingRequests.add(new Request(replica, replica.startFence(executor)));
     }
   }
 

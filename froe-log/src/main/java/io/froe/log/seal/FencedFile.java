@@ -12,9 +12,12 @@ import io.froe.log.format.FilePrefix;
 import io.froe.log.format.LogFile;
 import io.froe.protocol.LogExtent;
 import io.froe.runtime.Environment;
+import io.froe.runtime.filestore.ListedFile;
+import io.froe.runtime.filestore.LogReplica;
 import io.froe.runtime.filestore.LogStore;
 import io.froe.runtime.filestore.ReadableFile;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -50,11 +53,20 @@ final class FencedFile {
   private final String path;
   private final long number;
 
+  /** Saves the NameNode's calls, until a failure suggests that it is outdated. */
+  private volatile @Nullable ListedFile listedFile;
+
   FencedFile(Environment environment, LogStore fileStore, String directory, long number) {
-    this(environment, fileStore, number, LogFileNames.getPath(directory, number));
+    this(environment, fileStore, number, LogFileNames.getPath(directory, number), null);
   }
 
-  private FencedFile(Environment environment, LogStore fileStore, long number, String path) {
+  FencedFile(
+      Environment environment,
+      LogStore fileStore,
+      long number,
+      String path,
+      @Nullable ListedFile listedFile) {
+    this.listedFile = listedFile;
     this.environment = environment;
     this.fileStore = fileStore;
     this.path = path;
@@ -66,7 +78,14 @@ final class FencedFile {
   }
 
   FencedFile getPrefixCopy(long length) {
-    return new FencedFile(environment, fileStore, number, new PrefixCopy(path, length).getPath());
+    return new FencedFile(
+        environment, fileStore, number, new PrefixCopy(path, length).getPath(), null);
+  }
+
+  /** Returns the replicas of the listing, or with {@code isRetry} their current addresses. */
+  List<LogReplica> listReplicas(boolean isRetry) throws IOException {
+    ListedFile listed = listedFile;
+    return listed == null || isRetry ? fileStore.listLogReplicas(path) : listed.listReplicas();
   }
 
   /** A closed file without room for a link is not read: it may never have had three replicas. */
@@ -100,7 +119,7 @@ final class FencedFile {
     return new Preamble(header, link);
   }
 
-  /** Copies the batches that the file does not itself record as synced. */
+  /** Copies the batches that the file does not itself record as synced. It names no hosts. */
   Tail copyTail(BatchReader reader) throws IOException {
     TailBounds tail = findTail(reader);
     return new Tail(tail.start, copyRecords(reader, tail.start.length(), tail.end));
@@ -138,13 +157,24 @@ final class FencedFile {
   /** Copies the records in the first {@code length} bytes. */
   Optional<LogExtent> copyPrefix(long length) throws IOException {
     try (ReadableFile file = fileStore.openFilePrefix(path, length)) {
-      return copyRecords(new BatchReader(file, path, length), 0, length);
+      Optional<LogExtent> copy = copyRecords(new BatchReader(file, path, length), 0, length);
+      if (copy.isEmpty()) {
+        return copy;
+      }
+      List<String> hosts = fileStore.getReplicaHosts(copy.get().getPath());
+      return Optional.of(copy.get().toBuilder().addAllReplicaHosts(hosts).build());
     }
   }
 
   /** Returns the extent of {@code prefix}, or empty if it holds no record. */
   Optional<LogExtent> createExtent(FilePrefix prefix) throws IOException {
-    return createExtent(path, prefix);
+    if (prefix.recordBytes() == 0) {
+      return Optional.empty();
+    }
+    ListedFile listed = listedFile;
+    List<String> hosts =
+        listed == null ? fileStore.getReplicaHosts(path) : listed.getReplicaHosts();
+    return Optional.of(describeExtent(path, prefix).addAllReplicaHosts(hosts).build());
   }
 
   /**
@@ -178,7 +208,7 @@ final class FencedFile {
       }
       throw e;
     }
-    return createExtent(copy.getPath(), copy.getWrittenPrefix());
+    return Optional.of(describeExtent(copy.getPath(), copy.getWrittenPrefix()).build());
   }
 
   /**
@@ -186,7 +216,8 @@ final class FencedFile {
    * bytes without syncing them. If every replica has lost them since, they were never acknowledged.
    */
   <T> T readClosedFile(FileRead<T> read) throws IOException {
-    try (ReadableFile file = fileStore.openFile(path)) {
+    ListedFile listed = listedFile;
+    try (ReadableFile file = listed == null ? fileStore.openFile(path) : listed.openFile()) {
       try {
         return read.readFrom(new BatchReader(file, path, file.getLength()));
       } catch (CorruptLogException e) {
@@ -199,6 +230,9 @@ final class FencedFile {
         environment.reachProbe("wal.seal-lost-unsynced-tail");
         return read.readFrom(new BatchReader(file, path, storedLength));
       }
+    } catch (IOException e) {
+      listedFile = null;
+      throw e;
     }
   }
 
@@ -218,17 +252,10 @@ final class FencedFile {
     return new LogFile(copyPath, number, fileStore.createLogFile(copyPath, maxLength, Set.of()));
   }
 
-  private Optional<LogExtent> createExtent(String extentPath, FilePrefix prefix)
-      throws IOException {
-    if (prefix.recordBytes() == 0) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        LogExtent.newBuilder()
-            .setPath(extentPath)
-            .setLength(prefix.length())
-            .setUncompressedLength(prefix.recordBytes())
-            .addAllReplicaHosts(fileStore.getReplicaHosts(extentPath))
-            .build());
+  private static LogExtent.Builder describeExtent(String extentPath, FilePrefix prefix) {
+    return LogExtent.newBuilder()
+        .setPath(extentPath)
+        .setLength(prefix.length())
+        .setUncompressedLength(prefix.recordBytes());
   }
 }

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,7 +54,7 @@ final class FileFence {
     this.file = file;
     this.onDelay = onDelay;
     environment = context.environment();
-    round = startRound();
+    round = startRound(/* isRetry= */ false);
   }
 
   /** Waits briefly for the responses that {@link #readEachReplica} needs. */
@@ -108,29 +109,24 @@ final class FileFence {
         }
         reportDelay(describeMissingProof(current), current.getSilentHosts());
       } catch (IOException e) {
-        round = startRound();
+        round = startRound(/* isRetry= */ true);
         throw e;
       }
       restartRound(roundCount);
     }
   }
 
-  private CompletableFuture<FenceRound> startRound() {
+  private CompletableFuture<FenceRound> startRound(boolean isRetry) {
+    environment.reachProbe("wal.fence-file");
+    Executor executor = context.fenceExecutor();
     return Environment.submitTask(
-        context.fenceExecutor(),
-        () -> {
-          environment.reachProbe("wal.fence-file");
-          return new FenceRound(
-              environment,
-              context.fenceExecutor(),
-              context.fileStore().listLogReplicas(file.getPath()));
-        });
+        executor, () -> new FenceRound(environment, executor, file.listReplicas(isRetry)));
   }
 
   private void restartRound(int failureCount) {
     environment.sleep(
         Backoff.computeDelay(environment, MIN_RETRY_DELAY, MAX_RETRY_DELAY, failureCount));
-    round = startRound();
+    round = startRound(/* isRetry= */ true);
   }
 
   private FenceRound awaitRound() throws FileNotFoundException {

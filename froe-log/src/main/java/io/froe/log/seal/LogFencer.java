@@ -9,7 +9,7 @@ import io.froe.log.seal.FenceRound.Response;
 import io.froe.log.seal.FencedFile.Preamble;
 import io.froe.runtime.Environment;
 import io.froe.runtime.RetryPolicy;
-import io.froe.runtime.filestore.FileEntry;
+import io.froe.runtime.filestore.ListedFile;
 import io.froe.runtime.filestore.LogReplica;
 import io.froe.runtime.filestore.LogStore;
 import io.froe.runtime.filestore.Quorum;
@@ -44,11 +44,15 @@ final class LogFencer {
   Duration fenceFiles(String directory, long firstFileNumber) throws IOException {
     NavigableSet<Long> numbers = new TreeSet<>();
     Set<PrefixCopy> copies = new HashSet<>();
-    for (FileEntry entry : fileStore.listDirectory(directory)) {
-      LogFileNames.parseFileNumber(entry.name()).ifPresent(numbers::add);
-      PrefixCopy.parsePath(directory + "/" + entry.name()).ifPresent(copies::add);
+    Set<String> closedNames = new HashSet<>();
+    for (ListedFile listed : fileStore.listLogFiles(directory)) {
+      String name = listed.getEntry().name();
+      LogFileNames.parseFileNumber(name).ifPresent(numbers::add);
+      PrefixCopy.parsePath(directory + "/" + name).ifPresent(copies::add);
+      if (listed.isClosed()) {
+        closedNames.add(name);
+      }
     }
-    Set<String> closedNames = Set.copyOf(fileStore.listClosedFiles(directory));
     FileHeader header = null;
     long lastNumber = numbers.isEmpty() ? firstFileNumber : numbers.last();
     // A file with a link is the last that the writer has used, so no lower one acknowledges.

@@ -16,20 +16,20 @@ import io.froe.protocol.LogExtent;
 import io.froe.protocol.SealedLog;
 import io.froe.runtime.Environment;
 import io.froe.runtime.RetryPolicy;
-import io.froe.runtime.filestore.FileEntry;
+import io.froe.runtime.filestore.ListedFile;
 import io.froe.runtime.filestore.LogStore;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -67,7 +67,9 @@ final class SealAttempt {
   private final SealListener listener;
   private final long startNanos;
 
-  private final Set<PrefixCopy> prefixCopies = new HashSet<>();
+  private final NavigableMap<Long, FencedFile> filesByNumber = new TreeMap<>();
+  private final NavigableSet<Long> closedNumbers = new TreeSet<>();
+  private final Map<PrefixCopy, CompletableFuture<Preamble>> prefixCopies = new HashMap<>();
   private final Map<Long, FileFence> fencesByFileNumber = new TreeMap<>();
   private final Map<Long, CompletableFuture<Preamble>> closedFiles = new TreeMap<>();
   private final Map<Long, Optional<LogExtent>> prefixExtentsByFileNumber =
@@ -83,19 +85,17 @@ final class SealAttempt {
   }
 
   SealedLog sealFiles(long firstFileNumber) throws IOException {
-    NavigableSet<Long> numbers = listFiles(firstFileNumber);
-    NavigableSet<Long> closedNumbers = findClosedFiles(numbers);
+    listFiles(firstFileNumber);
+    NavigableSet<Long> numbers = filesByNumber.navigableKeySet();
     for (long number : Sets.difference(numbers.descendingSet(), closedNumbers)) {
       if (!hasPrefixCopy(number, 0)) {
         fencesByFileNumber.put(
             number, new FileFence(context, getFile(number), listener::reportUnreadableFile));
       }
     }
-    for (long number : closedNumbers) {
+    for (long number : closedNumbers.descendingSet()) {
       closedFiles.put(
-          number,
-          Environment.submitTask(
-              context.readExecutor(), () -> readClosedFile(number, closedNumbers)));
+          number, Environment.submitTask(context.readExecutor(), () -> readClosedFile(number)));
     }
     Duration listedTime = getElapsedTime();
     Duration fencedTime;
@@ -124,38 +124,48 @@ final class SealAttempt {
     return log.build();
   }
 
-  /** Notes the prefix copies, and returns the numbers of the writer's files. */
-  private NavigableSet<Long> listFiles(long firstFileNumber) throws IOException {
-    NavigableSet<Long> numbers = new TreeSet<>();
-    for (FileEntry entry : retryStep(() -> fileStore.listDirectory(directory))) {
-      LogFileNames.parseFileNumber(entry.name()).ifPresent(numbers::add);
-      PrefixCopy.parsePath(directory + "/" + entry.name()).ifPresent(prefixCopies::add);
+  /** Finds the writer's files, and starts to read the links of their prefix copies. */
+  private void listFiles(long firstFileNumber) throws IOException {
+    for (ListedFile listed : retryStep(() -> fileStore.listLogFiles(directory))) {
+      String name = listed.getEntry().name();
+      String path = directory + "/" + name;
+      Optional<PrefixCopy> copy = PrefixCopy.parsePath(path);
+      String sourceName = copy.isPresent() ? name.substring(0, name.lastIndexOf('.')) : name;
+      long number = LogFileNames.parseFileNumber(sourceName).orElse(0);
+      if (number < firstFileNumber) {
+        continue;
+      }
+      FencedFile file = new FencedFile(environment, fileStore, number, path, listed);
+      if (copy.isPresent()) {
+        prefixCopies.put(copy.get(), startPreambleRead(copy.get(), file));
+      } else {
+        filesByNumber.put(number, file);
+        if (listed.isClosed()) {
+          closedNumbers.add(number);
+        }
+      }
     }
-    numbers.headSet(firstFileNumber).clear();
     boolean mayBeEmpty = firstFileNumber == LogFileNames.FIRST_FILE_NUMBER;
-    long expectedCount = Math.max(numbers.size(), mayBeEmpty ? 0 : 1);
+    long expectedCount = Math.max(filesByNumber.size(), mayBeEmpty ? 0 : 1);
     for (long number = firstFileNumber; number < firstFileNumber + expectedCount; number++) {
-      if (!numbers.contains(number)) {
+      if (!filesByNumber.containsKey(number)) {
         throw new CorruptLogException(
-            "logFile=" + getFile(number).getPath() + " is missing, so the log cannot be sealed");
+            "logFile="
+                + LogFileNames.getPath(directory, number)
+                + " is missing, so the log cannot be sealed");
       }
     }
     environment.reachProbe("wal.seal-listed");
-    return numbers;
   }
 
-  private NavigableSet<Long> findClosedFiles(NavigableSet<Long> numbers) throws IOException {
-    NavigableSet<Long> closedNumbers = new TreeSet<>();
-    for (String name : retryStep(() -> fileStore.listClosedFiles(directory))) {
-      LogFileNames.parseFileNumber(name).ifPresent(closedNumbers::add);
-    }
-    closedNumbers.retainAll(numbers);
-    return closedNumbers;
+  private CompletableFuture<Preamble> startPreambleRead(PrefixCopy copy, FencedFile file) {
+    return copy.length() == 0
+        ? CompletableFuture.completedFuture(Preamble.EMPTY)
+        : Environment.submitTask(context.readExecutor(), () -> retryStep(file::readClosedPreamble));
   }
 
   /** Announces the predecessor's extent, so that its split can start before the seal ends. */
-  private Preamble readClosedFile(long number, NavigableSet<Long> closedNumbers)
-      throws IOException {
+  private Preamble readClosedFile(long number) throws IOException {
     Preamble preamble = retryStep(getFile(number)::readClosedPreamble);
     FileLink link = preamble.link();
     if (link != null && closedNumbers.contains(link.fileNumber())) {
@@ -194,7 +204,8 @@ final class SealAttempt {
     FencedFile file = getFile(number);
     if (linkedLength.isPresent() && hasPrefixCopy(number, linkedLength.getAsLong())) {
       environment.reachProbe("wal.seal-reads-prefix-copy");
-      return retryStep(file.getPrefixCopy(linkedLength.getAsLong())::readClosedPreamble);
+      PrefixCopy copy = new PrefixCopy(file.getPath(), linkedLength.getAsLong());
+      return environment.await(requireNonNull(prefixCopies.get(copy)));
     }
     return readFile(number, linkedLength, file::readPreamble).orElse(Preamble.EMPTY);
   }
@@ -282,7 +293,7 @@ final class SealAttempt {
   }
 
   private boolean hasPrefixCopy(long number, long length) {
-    return prefixCopies.contains(new PrefixCopy(getFile(number).getPath(), length));
+    return prefixCopies.containsKey(new PrefixCopy(getFile(number).getPath(), length));
   }
 
   /** Retries a few times, because a new attempt would repeat every earlier step. */
@@ -295,6 +306,6 @@ final class SealAttempt {
   }
 
   private FencedFile getFile(long number) {
-    return new FencedFile(environment, fileStore, directory, number);
+    return requireNonNull(filesByNumber.get(number));
   }
 }

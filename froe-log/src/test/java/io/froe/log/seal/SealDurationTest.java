@@ -9,8 +9,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.Set;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The duration of a seal, in round trips to a slow NameNode. Times are virtual. */
 final class SealDurationTest {
@@ -22,16 +22,11 @@ final class SealDurationTest {
           FileOperation.FENCE_REPLICA,
           FileOperation.SEGMENT_REQUEST);
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/seal-waits-for-closed-files.md",
-      withExceptions = AssertionError.class)
-  void doesNotGrowWithTheClosedFiles() throws IOException {
-    long shortLogCount = countRoundTrips(20);
-
-    assertThat(countRoundTrips(500))
-        .as("round trips for 500 closed files, against %d for 20", shortLogCount)
-        .isLessThanOrEqualTo(2 * shortLogCount);
+  /** The rename, which the HDFS client follows by a confirmation, and the listing. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20, 500})
+  void doesNotGrowWithTheClosedFiles(int closedFileCount) throws IOException {
+    assertThat(countRoundTrips(closedFileCount)).isEqualTo(2);
   }
 
   private static long countRoundTrips(int closedFileCount) throws IOException {

@@ -157,6 +157,11 @@ public abstract class ForwardingFileStore implements FileStore {
   }
 
   @Override
+  public List<ListedFile> listLogFiles(String directory) throws IOException {
+    return delegate.listLogFiles(directory);
+  }
+
+  @Override
   public List<ReplicaVerification> verifyReplicas(
       String path, Predicate<String> nodeFilter, long bytesPerSecond) throws IOException {
     return delegate.verifyReplicas(path, nodeFilter, bytesPerSecond);

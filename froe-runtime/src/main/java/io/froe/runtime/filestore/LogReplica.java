@@ -1,7 +1,10 @@
 package io.froe.runtime.filestore;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.froe.runtime.Environment;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /** One storage node's replica of a log file. Thread-safe. */
 public interface LogReplica {
@@ -36,6 +39,11 @@ public interface LogReplica {
    */
   @CanIgnoreReturnValue
   ReplicaReport fenceReplica() throws IOException;
+
+  /** Starts {@link #fenceReplica}, on {@code executor} unless it needs no thread. */
+  default CompletableFuture<ReplicaReport> startFence(Executor executor) {
+    return Environment.submitTask(executor, this::fenceReplica);
+  }
 
   /**
    * Opens the first {@code length} bytes of this replica alone. Reads skip the store's checksums,

@@ -110,6 +110,15 @@ public interface LogStore extends FileNamespace {
   /** Returns the names of the closed files in a directory, at about the cost of one call. */
   Set<String> listClosedFiles(String path) throws IOException;
 
+  /**
+   * Lists a directory together with the state and the replicas of its segments, in one call.
+   *
+   * @throws IOException also if a marker has no valid descriptor
+   */
+  default List<ListedFile> listLogFiles(String directory) throws IOException {
+    throw new UnsupportedOperationException("this store has no segments");
+  }
+
   /** Returns the host of each replica of the file's first block; a host may repeat. */
   List<String> getReplicaHosts(String path) throws IOException;
 }
