@@ -5,6 +5,7 @@ import io.froe.bench.driver.TableDriver;
 import io.froe.cli.cluster.LocalCluster;
 import io.froe.protocol.RecoveryStatus;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -58,6 +59,13 @@ public interface BenchCluster extends AutoCloseable {
   /** Returns the processes of a Froe cluster that this run has started. */
   default LocalCluster getLocalCluster() throws IOException {
     throw new IOException("this benchmark needs a Froe cluster of its own");
+  }
+
+  /**
+   * Delays each later response of the NameNodes; see {@link ClusterOptions#enableNameNodeProxies}.
+   */
+  default void delayNameNodeResponses(Duration delay) throws IOException {
+    throw new IOException("--namenode-delay needs a Froe cluster that the benchmark starts");
   }
 
   @Override

@@ -116,6 +116,7 @@ public final class ClusterOptions {
 
   LocalNetwork network = LocalNetwork.LOOPBACK;
   int googleClientServerIndex;
+  boolean hasNameNodeProxies;
   private OptionalInt victimRackIndex = OptionalInt.empty();
   private int siteCount;
 
@@ -184,6 +185,11 @@ public final class ClusterOptions {
 
   public void enableHighAvailability() {
     isHighlyAvailable = true;
+  }
+
+  /** Lets {@link BenchCluster#delayNameNodeResponses} take effect. */
+  public void enableNameNodeProxies() {
+    hasNameNodeProxies = true;
   }
 
   public boolean isHighlyAvailable() {

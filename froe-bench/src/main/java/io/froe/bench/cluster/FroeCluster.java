@@ -16,6 +16,7 @@ import java.io.InputStream;
 import java.net.URI;
 import java.net.URLConnection;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,7 @@ final class FroeCluster implements BenchCluster {
   private final RunDirectory runDirectory;
   private final LocalCluster cluster;
   private final FroeDriver driver;
+  private final NameNodeProxies nameNodeProxies = new NameNodeProxies();
   private @Nullable FroeDriver googleClientDriver;
 
   FroeCluster(ClusterOptions options, ClusterOptions.Site site, Path directory) throws IOException {
@@ -51,6 +53,9 @@ final class FroeCluster implements BenchCluster {
             prefix + DaemonSettings.NODE_CPUS.key(),
             index * coreCount + "-" + ((index + 1) * coreCount - 1));
       }
+    }
+    if (options.hasNameNodeProxies) {
+      nameNodeProxies.addToCluster(spec);
     }
     runDirectory =
         new RunDirectory(
@@ -186,6 +191,11 @@ final class FroeCluster implements BenchCluster {
   }
 
   @Override
+  public void delayNameNodeResponses(Duration delay) {
+    nameNodeProxies.setResponseDelay(delay);
+  }
+
+  @Override
   public void close() throws IOException {
     if (googleClientDriver != null) {
       googleClientDriver.close();
@@ -193,6 +203,7 @@ final class FroeCluster implements BenchCluster {
     driver.close();
     cluster.close();
     runDirectory.close();
+    nameNodeProxies.close();
   }
 
   private long getProcessId(String name) throws IOException {

@@ -23,6 +23,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,7 @@ public final class DelayProxy implements Closeable {
   private final ExecutorService threads =
       Executors.newCachedThreadPool(new ThreadFactoryBuilder().setDaemon(true).build());
   private final LongAdder byteCount = new LongAdder();
+  private volatile Duration responseDelay = Duration.ZERO;
   private volatile CompletableFuture<Void> opening = CompletableFuture.completedFuture(null);
 
   /** Listens at any free port. */
@@ -71,6 +73,11 @@ public final class DelayProxy implements Closeable {
   /** Returns the bytes forwarded in both directions. */
   public long getByteCount() {
     return byteCount.sum();
+  }
+
+  /** Adds {@code delay} to the bytes that the server sends from now on. */
+  public void setResponseDelay(Duration delay) {
+    responseDelay = delay;
   }
 
   /** Holds all bytes, as a silent link does, or releases them. */
@@ -110,7 +117,8 @@ public final class DelayProxy implements Closeable {
       server.setTcpNoDelay(true);
       threads.invokeAny(
           List.<Callable<Long>>of(
-              () -> copyBytes(client, server), () -> copyBytes(server, client)));
+              () -> copyBytes(client, server, () -> Duration.ZERO),
+              () -> copyBytes(server, client, () -> responseDelay)));
     } finally {
       sockets.removeAll(Set.of(client, server));
     }
@@ -118,10 +126,10 @@ public final class DelayProxy implements Closeable {
   }
 
   /** Returns the number of packets when either socket has ended. */
-  private long copyBytes(Socket source, Socket destination)
+  private long copyBytes(Socket source, Socket destination, Supplier<Duration> extraDelay)
       throws InterruptedException, ExecutionException {
     BlockingQueue<Packet> packets = new ArrayBlockingQueue<>(MAX_QUEUED_PACKETS);
-    var reader = threads.submit(() -> readPackets(source, packets));
+    var reader = threads.submit(() -> readPackets(source, packets, extraDelay));
     long packetCount = 0;
     try {
       for (Packet packet = packets.take(); ; packet = packets.take()) {
@@ -143,7 +151,8 @@ public final class DelayProxy implements Closeable {
     }
   }
 
-  private @Nullable Void readPackets(Socket source, BlockingQueue<Packet> packets)
+  private @Nullable Void readPackets(
+      Socket source, BlockingQueue<Packet> packets, Supplier<Duration> extraDelay)
       throws InterruptedException {
     byte[] buffer = new byte[BUFFER_BYTES];
     int length;
@@ -153,8 +162,8 @@ public final class DelayProxy implements Closeable {
       } catch (IOException e) {
         length = 0;
       }
-      packets.put(
-          new Packet(Arrays.copyOf(buffer, length), System.nanoTime() + roundTrip.toNanos() / 2));
+      long delayNanos = roundTrip.toNanos() / 2 + extraDelay.get().toNanos();
+      packets.put(new Packet(Arrays.copyOf(buffer, length), System.nanoTime() + delayNanos));
     } while (length > 0);
     return null;
   }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static io.froe.bench.cluster.ClusterOptions.StoreSystem.FROE;
 
 import io.froe.bench.recovery.RecoveryOptions.Fault;
+import io.froe.runtime.Setting;
 import java.io.IOException;
 import java.util.Map;
 import picocli.CommandLine.Command;
@@ -44,6 +45,12 @@ public final class RackCommand extends RecoveryCommand {
           "The rack has the active coordinator, the active NameNode and ZooKeeper's leader. Implies --ha.")
   private boolean hasControlRoles;
 
+  @Option(
+      names = "--namenode-delay",
+      description =
+          "Delay each response of the NameNodes by this much, from a second before the fault.")
+  private String nameNodeDelay = "0";
+
   @Override
   public Integer call() throws IOException {
     checkArgument(clusterOptions.isSystem(FROE), "bench rack supports only --system froe");
@@ -51,6 +58,11 @@ public final class RackCommand extends RecoveryCommand {
         options.fault == Fault.RACK || options.fault == Fault.CUT_OFF,
         "--fault must be rack or cut_off, got %s",
         options.fault);
+    options.nameNodeDelay = Setting.parseDuration(nameNodeDelay);
+    if (!options.nameNodeDelay.isZero()) {
+      checkArgument(options.fault == Fault.RACK, "--namenode-delay supports only --fault rack");
+      clusterOptions.enableNameNodeProxies();
+    }
     if (hasControlRoles) {
       clusterOptions.enableHighAvailability();
       options.failsControlRoles = true;

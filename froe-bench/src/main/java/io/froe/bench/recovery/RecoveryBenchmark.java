@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 public final class RecoveryBenchmark {
   private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(500);
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(3);
+  private static final Duration DELAY_LEAD_TIME = Duration.ofSeconds(1);
 
   // One network thread of a server applies all writes of a client.
   private static final int BACKLOG_CLIENT_COUNT = 4;
@@ -92,9 +94,23 @@ public final class RecoveryBenchmark {
     CpuMeter cpuMeter = new CpuMeter(cluster.getProcessIds());
     double cpuAtStart = cpuMeter.readCpuSeconds();
     List<TableDriver> extraDrivers = cluster.openDrivers(BACKLOG_CLIENT_COUNT - 1);
+    List<TableDriver> drivers = Lists.asList(driver, extraDrivers.toArray(TableDriver[]::new));
+    if (options.flushedWriteCount > 0) {
+      writeBacklog(
+          drivers, format, ledger, BacklogShape.NEW_ROWS, server -> options.flushedWriteCount);
+      progress.printStep("Flushing the table");
+      driver.flushTable();
+    }
     Backlog backlog =
         writeBacklog(
-            Lists.asList(driver, extraDrivers.toArray(TableDriver[]::new)), format, ledger);
+            drivers,
+            format,
+            ledger,
+            options.backlogShape,
+            server ->
+                clusterOptions.isVictim(server)
+                    ? options.backlogWriteCount
+                    : options.survivorWriteCount);
     for (TableDriver extraDriver : extraDrivers) {
       extraDriver.close();
     }
@@ -143,6 +159,12 @@ public final class RecoveryBenchmark {
     long splitBytesAtStart = sumSplitBytes(cluster, survivors);
     MemoryMonitor memory =
         new MemoryMonitor(cluster, options.watchesMemory ? survivors : new int[0]);
+    if (!options.nameNodeDelay.isZero()) {
+      progress.printStep(
+          "Delaying each NameNode response by %d ms", options.nameNodeDelay.toMillis());
+      cluster.delayNameNodeResponses(options.nameNodeDelay);
+      sleepUninterruptibly(DELAY_LEAD_TIME);
+    }
     double cpuAtFault = cpuMeter.readCpuSeconds();
     long faultNanos = faults.failVictims(unflushed);
     HealProbe probe =
@@ -161,6 +183,11 @@ public final class RecoveryBenchmark {
     affected.stop();
     healthy.stop();
     Map<String, Long> peakMemoryBytes = memory.stopSampling();
+    long fencedSurvivorCount =
+        Arrays.stream(survivors).filter(index -> cluster.findRecovery(index).isPresent()).count();
+    if (!options.nameNodeDelay.isZero()) {
+      cluster.delayNameNodeResponses(Duration.ZERO);
+    }
 
     ledger.setDriver(driver);
     progress.printStep("Verifying %,d acknowledged writes", ledger.getAcknowledgedCount());
@@ -181,39 +208,44 @@ public final class RecoveryBenchmark {
         summarizeLoad(affected, log -> log.summarizeInterval(warmNanos, faultNanos)),
         summarizeLoad(affected, log -> log.summarizeContainedRequests(healNanos, afterNanos)),
         sumSplitBytes(cluster, survivors) - splitBytesAtStart,
+        fencedSurvivorCount,
         peakMemoryBytes,
         ledger.verifyTable(),
         createSamples(healthy, affected, warmNanos, faultNanos, endNanos));
   }
 
-  private Backlog writeBacklog(List<TableDriver> drivers, RowFormat format, WriteLedger ledger)
+  private Backlog writeBacklog(
+      List<TableDriver> drivers,
+      RowFormat format,
+      WriteLedger ledger,
+      BacklogShape shape,
+      IntUnaryOperator getWriteCount)
       throws IOException {
+    long earlierCount = ledger.getAcknowledgedCount();
     Backlog backlog =
         new Backlog(
             drivers,
-            options.backlogShape,
+            shape,
             format,
             ledger,
             drivers.get(0).getRangeOwners(),
             dataOptions.deviceCount,
             clusterOptions.getServerCount(),
             Boolean.TRUE.equals(options.isBacklogByRange),
-            server ->
-                clusterOptions.isVictim(server)
-                    ? options.backlogWriteCount
-                    : options.survivorWriteCount);
+            getWriteCount);
     progress.printStep("Writing a backlog of %,d rows", backlog.getWriteCount());
     LoadRunner load =
         backlog.startLoad(
             options.backlogConcurrency, Math.min(4, Runtime.getRuntime().availableProcessors()));
     progress.followLoad("Backlog", load, PROGRESS_INTERVAL, Duration.ofDays(1));
     load.stop();
-    if (ledger.getAcknowledgedCount() != backlog.getWriteCount()) {
+    long acknowledgedCount = ledger.getAcknowledgedCount() - earlierCount;
+    if (acknowledgedCount != backlog.getWriteCount()) {
       throw new IOException(
           "only %d of the backlog's %d writes were acknowledged"
-              .formatted(ledger.getAcknowledgedCount(), backlog.getWriteCount()));
+              .formatted(acknowledgedCount, backlog.getWriteCount()));
     }
-    if (options.backlogShape == BacklogShape.ONE_CELL) {
+    if (shape == BacklogShape.ONE_CELL) {
       progress.printStep("Overwriting one cell");
       backlog.overwriteFirstRow(Math.min(4, Runtime.getRuntime().availableProcessors()));
     }

@@ -43,6 +43,12 @@ public final class RecoveryOptions {
   @Option(names = "--survivor-writes", description = "Unflushed writes on each other server.")
   int survivorWriteCount = 7_000_000;
 
+  @Option(
+      names = "--flushed-writes",
+      description =
+          "Writes on each server that are flushed before the backlog, so that ranges have files.")
+  int flushedWriteCount;
+
   @Option(names = "--write-rate", description = "Foreground writes per second.")
   int writeRate = 100_000;
 
@@ -110,6 +116,7 @@ public final class RecoveryOptions {
   boolean usesGoogleClient;
 
   boolean failsControlRoles;
+  Duration nameNodeDelay = Duration.ZERO;
 
   Duration getTimeBefore() {
     return Setting.parseDuration(timeBefore);

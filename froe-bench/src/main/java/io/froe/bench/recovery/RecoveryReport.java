@@ -22,8 +22,9 @@ public final class RecoveryReport {
     formatLatencies("healthy, during recovery", result.healthyDuring(), output);
     formatLatencies("affected, before the fault", result.affectedBefore(), output);
     formatLatencies("affected, after the heal", result.recoveredAfter(), output);
+    output.format("%nHealthy servers fenced: %d%n", result.fencedSurvivorCount());
     if (result.splitBytes() > 0) {
-      output.format("%nSurviving workers split %,d bytes%n", result.splitBytes());
+      output.format("Surviving workers split %,d bytes%n", result.splitBytes());
     }
     result
         .peakMemoryBytes()

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param totalCpuSeconds of all processes, from the start of the load until the log's deletion
  * @param recoveredAfter the affected ranges, for requests that start after the heal
  * @param splitBytes produced by the surviving workers; above the backlog's if tasks were repeated
+ * @param fencedSurvivorCount the servers that had no fault, but were recovered
  * @param peakMemoryBytes the highest value of each memory gauge on any survivor
  */
 public record RecoveryResult(
@@ -34,6 +35,7 @@ public record RecoveryResult(
     Latencies affectedBefore,
     Latencies recoveredAfter,
     long splitBytes,
+    long fencedSurvivorCount,
     Map<String, Long> peakMemoryBytes,
     Verification verification,
     List<Sample> samples) {
