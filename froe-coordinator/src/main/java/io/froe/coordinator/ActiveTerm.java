@@ -87,7 +87,6 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, HealthMoni
             settings,
             log,
             process.sealer(),
-            process.fenceDelays(),
             process.sealExecutor(),
             process.splitQueue(),
             new ReplayPreparer(catalog, pool, publisher, process.splitQueue()),

@@ -183,7 +183,7 @@ public final class Coordinator {
                 }));
     scheduleMirrorCheck();
     scheduleFollow();
-    process.fenceDelays().scheduleScans();
+
     environment
         .withOwnTimer("event-thread-check")
         .scheduleRepeatedly(HEALTH_CHECK_INTERVAL, this::checkEventThread);

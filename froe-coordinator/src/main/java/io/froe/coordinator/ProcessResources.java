@@ -1,7 +1,6 @@
 package io.froe.coordinator;
 
 import io.froe.coordinator.durability.ReplicaMonitor;
-import io.froe.coordinator.recovery.FenceDelays;
 import io.froe.coordinator.split.SplitTaskQueue;
 import io.froe.coordinator.version.MemberProber;
 import io.froe.log.seal.LogSealer;
@@ -19,7 +18,6 @@ record ProcessResources(
     Transport transport,
     MemberProber memberProber,
     LogSealer sealer,
-    FenceDelays fenceDelays,
     SplitTaskQueue splitQueue,
     Executor sealExecutor,
     Executor gcExecutor,
@@ -45,7 +43,6 @@ record ProcessResources(
         transport,
         memberProber,
         sealer,
-        new FenceDelays(environment, fileStore, sealer),
         new SplitTaskQueue(environment, settings),
         environment.createExecutor("recovery", SEAL_THREAD_COUNT),
         environment.createExecutor("gc", GC_THREAD_COUNT),

@@ -12,8 +12,8 @@ import java.util.Set;
 public final class LogOutputs {
   private LogOutputs() {}
 
-  public static boolean usesSegments(Environment environment) {
-    return environment.getClusterVersion().isFinalized();
+  public static boolean usesSegments(Environment environment, Settings settings) {
+    return environment.getClusterVersion().isFinalized() || settings.get(LogSettings.USE_SEGMENTS);
   }
 
   public static Quorum getQuorum(Settings settings) {
@@ -31,7 +31,7 @@ public final class LogOutputs {
       long maxLength,
       Set<String> avoidedNodes)
       throws IOException {
-    return usesSegments(environment)
+    return usesSegments(environment, settings)
         ? fileStore.createSegment(path, maxLength, getQuorum(settings), avoidedNodes)
         : fileStore.createLogFile(path, maxLength, avoidedNodes);
   }
@@ -40,7 +40,7 @@ public final class LogOutputs {
   public static WritableFile createProbeOutput(
       Environment environment, LogStore fileStore, String path, long maxLength, Set<String> nodes)
       throws IOException {
-    return usesSegments(environment)
+    return environment.getClusterVersion().isFinalized()
         ? fileStore.createProbeSegment(path, maxLength, nodes)
         : fileStore.createProbeFile(path, maxLength, nodes);
   }

@@ -41,6 +41,16 @@ public final class LogSettings {
           "3ms",
           "Time between the starts of two syncs of a segment while independent writes keep arriving. Writers that all wait for the log get a shorter one, and a lone writer none.");
 
+  /**
+   * Off by default, because a cluster of the previous release may not have prepared the log
+   * service. It keeps that release's configuration valid. Delete in the next release.
+   */
+  public static final Setting<Boolean> USE_SEGMENTS =
+      Setting.defineBoolean(
+          "log.use-segments",
+          false,
+          "Whether logs are written to the DataNodes' log service already at cluster version 5. After finalization, they always are.");
+
   public static final Setting<Integer> SEGMENT_REPLICAS =
       Setting.defineInteger(
           "log.segment-replicas",

@@ -10,10 +10,13 @@ import java.util.concurrent.CompletableFuture;
  * Thread-safe.
  */
 public final class ClusterVersion {
-  /** The version of the previous release, commit 6d95c1a5. */
-  public static final int PREVIOUS = 4;
+  /** The version of data that records none, and of a peer that states none: commit 6d95c1a5. */
+  public static final int UNSTATED = 4;
 
-  public static final int NEWEST = 5;
+  /** The version of the previous release, commit 97f906be. */
+  public static final int PREVIOUS = 5;
+
+  public static final int NEWEST = 6;
 
   private final CompletableFuture<Void> finalization = new CompletableFuture<>();
 

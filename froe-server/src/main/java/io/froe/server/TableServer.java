@@ -209,7 +209,7 @@ public final class TableServer {
   }
 
   private void acceptClusterVersion(AllocateIncarnationResponse allocation) throws IOException {
-    int version = Math.max(allocation.getClusterVersion(), allocation.getProtocolVersion());
+    int version = allocation.getClusterVersion();
     Optional<String> mismatch =
         ProtocolVersion.findMismatch("this server", ProtocolVersion.SUPPORTED, version);
     if (mismatch.isPresent()) {

@@ -105,10 +105,6 @@ public final class TableCommand {
         throw new FroeException(
             Code.ALREADY_EXISTS, "table " + existing.get(0).getName() + " exists");
       }
-      if (request.getTable().hasRowKeySchema()) {
-        // A server of the previous release would ignore the field.
-        VersionGate.checkFinalized(client.getRoutingTable().getClusterVersion(), "--key-fields");
-      }
       System.out.println("Created " + sendCreation(client, creation.build()));
     }
   }

@@ -53,8 +53,7 @@ final class AttemptValidities {
         AttemptValidity.newBuilder()
             .setOwner(ownerIncarnation)
             .setSenderId(senderId)
-            .setStartNanos(nowNanos)
-            .setReturnsDeferrals(true);
+            .setStartNanos(nowNanos);
     boolean hasRemoteCaller = Iterables.any(entries, entry -> entry.getCall().callerLease != null);
     for (Operation entry : entries) {
       if (hasRemoteCaller) {

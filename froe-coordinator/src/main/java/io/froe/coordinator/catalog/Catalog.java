@@ -14,6 +14,7 @@ import io.froe.protocol.ReplicationReport;
 import io.froe.protocol.ServerSnapshot;
 import io.froe.protocol.SnapshotHeader;
 import io.froe.protocol.TableDescriptor;
+import io.froe.protocol.version.PreviousSchema;
 import io.froe.runtime.ClusterVersion;
 import io.froe.storage.change.ChangeHistories;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -163,7 +165,18 @@ public final class Catalog {
    * Returns the version that members must support. It may not be durable, so it permits nothing.
    */
   public int getClusterVersion() {
-    return Math.max(finalizedVersion, ClusterVersion.PREVIOUS);
+    return Math.max(finalizedVersion, ClusterVersion.UNSTATED);
+  }
+
+  /**
+   * Returns whether a table or a server has a field that the previous release cannot read. Commit
+   * 0a955337 has stored those at the previous version's number. Delete in the next release.
+   */
+  public boolean hasNewestFields() {
+    return Stream.concat(
+            getTables().stream().map(CatalogTable::getDescriptor),
+            getServers().stream().map(CatalogServer::createSnapshot))
+        .anyMatch(message -> !PreviousSchema.findNewFields(message).isEmpty());
   }
 
   public RoutingHistory getRoutingHistory() {

@@ -51,7 +51,7 @@ public final class RoutingHistory {
 
   /**
    * Returns the update for a receiver that has the routing at {@code index}; 0 for nothing. It has
-   * only whole routes, as cluster version 4 requires. Delete in the next release.
+   * only whole routes, as cluster version 5 requires. Delete in the next release.
    */
   public RoutingUpdate createUpdate(long index) {
     return addChanges(RoutingUpdates.withWholeRoutes(catalog), index).build();

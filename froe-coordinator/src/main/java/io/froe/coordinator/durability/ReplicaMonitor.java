@@ -16,7 +16,6 @@ import io.froe.protocol.RangeSelection;
 import io.froe.protocol.ReplicaDeficit;
 import io.froe.protocol.VerificationReport;
 import io.froe.protocol.VerificationRequest;
-import io.froe.protocol.version.VersionGate;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Failures;
 import io.froe.runtime.filestore.FileStore;
@@ -165,7 +164,7 @@ public final class ReplicaMonitor {
   }
 
   private CompletableFuture<VerificationReport> startPage(VerificationRequest request) {
-    VersionGate.checkFinalized(environment.getClusterVersion(), "admin check --verify");
+
     checkRequest(
         request.getBytesPerSecond() >= MIN_VERIFICATION_RATE,
         Status.INVALID_ARGUMENT,

@@ -74,7 +74,6 @@ public final class RecoveryManager implements CatalogListener {
       Settings settings,
       CatalogLog log,
       LogSealer sealer,
-      FenceDelays fenceDelays,
       Executor sealExecutor,
       SplitTaskQueue splitQueue,
       ReplayPreparer preparer,
@@ -92,12 +91,8 @@ public final class RecoveryManager implements CatalogListener {
     loop = log.getLoop();
     unsealedLogs =
         new UnsealedLogs(
-            environment,
-            loop,
-            sealer,
-            fenceDelays,
-            this::declareDeadUnsealed,
-            this::reportLeaseExpiry);
+            environment, loop, sealer, this::declareDeadUnsealed, this::reportLeaseExpiry);
+
     // The sealer adds what the header of the log has beyond this.
     leaseWait = LogSealer.addClockMargin(settings.get(LogSettings.READ_LEASE));
   }

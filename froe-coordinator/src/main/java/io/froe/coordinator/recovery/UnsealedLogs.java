@@ -21,9 +21,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds the time from which a server answers nothing although its log's seal has not ended: its
- * read lease has passed after a fence on the DataNodes, or the {@link FenceDelays fence delay}
- * after the rename of its log. Its ranges may get new owners only once it also admits no write.
- * Confined to the event loop.
+ * read lease has passed after a fence on the DataNodes, or its {@link WriterTimeLimit} after the
+ * rename of its log. Its ranges may get new owners only once it also admits no write. Confined to
+ * the event loop.
  */
 final class UnsealedLogs {
   private static final Logger logger = LoggerFactory.getLogger(UnsealedLogs.class);
@@ -33,13 +33,13 @@ final class UnsealedLogs {
 
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
-  /** {@code endNanos} is the time at which {@code end} completes, or an earlier one. */
+  /** {@code endNanos} is the time at which {@code end} completes. */
   private record FenceDelay(CompletableFuture<Void> end, long endNanos) {}
 
   private final Environment environment;
   private final EventLoop loop;
   private final LogSealer sealer;
-  private final FenceDelays fenceDelays;
+
   private final Consumer<CatalogServer> onFenced;
   private final Consumer<CatalogServer> onDelayEnd;
   private final Map<Long, FenceDelay> delaysByIncarnation = new HashMap<>();
@@ -49,13 +49,12 @@ final class UnsealedLogs {
       Environment environment,
       EventLoop loop,
       LogSealer sealer,
-      FenceDelays fenceDelays,
       Consumer<CatalogServer> onFenced,
       Consumer<CatalogServer> onDelayEnd) {
     this.environment = environment;
     this.loop = loop;
     this.sealer = sealer;
-    this.fenceDelays = fenceDelays;
+
     this.onFenced = onFenced;
     this.onDelayEnd = onDelayEnd;
   }
@@ -65,10 +64,11 @@ final class UnsealedLogs {
     if (server.isDead() || delaysByIncarnation.containsKey(server.getIncarnation())) {
       return;
     }
-    CompletableFuture<Void> end = fenceDelays.awaitDelay(server);
-    long delayNanos = LogSealer.addClockMargin(server.getWriterLimit()).toNanos();
+    Duration delay = LogSealer.addClockMargin(server.getWriterLimit());
+    CompletableFuture<Void> end = environment.createDelay(delay);
     delaysByIncarnation.put(
-        server.getIncarnation(), new FenceDelay(end, environment.getMonotonicNanos() + delayNanos));
+        server.getIncarnation(),
+        new FenceDelay(end, environment.getMonotonicNanos() + delay.toNanos()));
     end.thenRunAsync(() -> reportUnlessDead(server, onDelayEnd), loop);
     loop.schedule(SEAL_TIMEOUT, () -> fenceLog(server));
   }

@@ -247,8 +247,7 @@ public final class ClusterTime {
       unrecordedStepMicros = Math.max(0, jumpMicros);
       jumpMicros = 0;
     }
-    if (Math.abs(jumpMicros - recordedMicros) <= MAX_CLOCK_STEP_MICROS
-        || !environment.getClusterVersion().isFinalized()) {
+    if (Math.abs(jumpMicros - recordedMicros) <= MAX_CLOCK_STEP_MICROS) {
       return false;
     }
     log.appendRecord(

@@ -77,7 +77,6 @@ public final class ServerRequests {
           return AllocateIncarnationResponse.newBuilder()
               .setIncarnation(incarnation)
               .setCatalogDirectory(log.getFiles().getDirectory())
-              .setProtocolVersion(ProtocolVersion.CURRENT)
               .setClusterVersion(environment.getClusterVersion().getNumber())
               .build();
         });
@@ -149,8 +148,7 @@ public final class ServerRequests {
     Optional<String> mismatch =
         ProtocolVersion.findMismatch(
             "a starting table server",
-            ProtocolVersion.resolveInterval(
-                request.getSupportedVersions(), request.getProtocolVersion()),
+            ProtocolVersion.resolveInterval(request.getSupportedVersions()),
             catalog.getClusterVersion());
     if (mismatch.isPresent()) {
       if (refusalCount++ % REFUSALS_PER_WARNING == 0) {

@@ -124,8 +124,7 @@ public final class SessionManager implements CatalogListener {
     ServerAddress address = registration.getAddress();
     long incarnation = address.getIncarnation();
     VersionInterval supportedVersions =
-        ProtocolVersion.resolveInterval(
-            registration.getSupportedVersions(), registration.getProtocolVersion());
+        ProtocolVersion.resolveInterval(registration.getSupportedVersions());
     Optional<String> mismatch =
         ProtocolVersion.findMismatch(
             "server=" + address.getName(), supportedVersions, catalog.getClusterVersion());

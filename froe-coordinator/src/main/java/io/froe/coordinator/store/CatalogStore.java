@@ -129,7 +129,9 @@ public final class CatalogStore {
     List<Integer> markedVersions =
         List.of(VersionMarkers.parseVersion(rootEntries), VersionMarkers.findVersion(fileStore));
     CatalogDirectory previous = CatalogDirectory.parseCurrent(rootEntries);
-    if (!previous.hasCurrentFormat() && !lockHolders.get().equals(Optional.of(Set.of()))) {
+    boolean isUnsupported =
+        !previous.hasCurrentFormat() || Collections.max(markedVersions) < ClusterVersion.PREVIOUS;
+    if (isUnsupported && !lockHolders.get().equals(Optional.of(Set.of()))) {
       throw new IOException(
           "An earlier release wrote the catalog, and its table servers may still run: ZooKeeper has their"
               + " locks. The releases cannot run together; follow the upgrade steps in CHANGELOG.md");
@@ -194,6 +196,10 @@ public final class CatalogStore {
             snapshot.catalog.getClusterVersion(),
             Collections.max(markedVersions),
             environment.getClusterVersion().getNumber());
+    if (version < ClusterVersion.NEWEST && snapshot.catalog.hasNewestFields()) {
+      logger.warn("Finalizing the cluster version, because the catalog already has its fields");
+      version = ClusterVersion.NEWEST;
+    }
     if (version > snapshot.catalog.getClusterVersion()) {
       position =
           CatalogLog.writeRecord(

@@ -23,12 +23,10 @@ import java.util.function.BiFunction;
  */
 final class SnapshotFile {
   private static final int MAGIC = 0x46434154;
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
 
-  /**
-   * The previous release reads this format, and erases unknown fields. Delete in the next release.
-   */
-  private static final int UNFINALIZED_FORMAT_VERSION = 2;
+  /** Has the same frames. The previous release refuses any later format. */
+  private static final int UNFINALIZED_FORMAT_VERSION = 3;
 
   private static final int FRAME_HEADER_FIELD_BYTES = 3 * Integer.BYTES;
   private static final int CHECKSUM_BYTES = Integer.BYTES;

@@ -32,7 +32,7 @@ public final class VersionMarkers {
     int version =
         Ints.saturatedCast(
             CatalogDirectory.parseNumbers(entries, PREFIX).stream()
-                .reduce((long) ClusterVersion.PREVIOUS, Math::max));
+                .reduce((long) ClusterVersion.UNSTATED, Math::max));
     UnsupportedVersionException.checkVersion(version);
     return version;
   }
@@ -55,7 +55,7 @@ public final class VersionMarkers {
   /** Marks a directory that is about to become the catalog's root. */
   static void markStagedRoot(FileStore fileStore, String stagedRoot, int version)
       throws IOException {
-    if (version > ClusterVersion.PREVIOUS) {
+    if (version > ClusterVersion.UNSTATED) {
       fileStore.createDirectories(getPath(stagedRoot, version));
     }
   }

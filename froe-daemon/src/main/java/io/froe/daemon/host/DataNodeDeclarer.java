@@ -50,10 +50,10 @@ record DataNodeDeclarer(Environment environment, Executor executor, HdfsFileStor
         .runningAddresses()
         .forEach(address -> report.addRunningNodes(Role.DATANODE + " " + address));
     if (!presence.absentNodes().isEmpty()
-        && VersionMarkers.findVersion(fileStore) == ClusterVersion.PREVIOUS) {
+        && VersionMarkers.findVersion(fileStore) < ClusterVersion.NEWEST) {
       throw Status.FAILED_PRECONDITION
           .withDescription(
-              "clusterVersion=4 has no declarations: start empty DataNodes at the lost addresses, or restart the remaining ones once with datanode.trust-unverified-replicas=true")
+              "clusterVersion=5 has no declarations: start empty DataNodes at the lost addresses, or restart the remaining ones once with datanode.trust-unverified-replicas=true")
           .asRuntimeException();
     }
     return new Findings(presence.absentNodes(), replicasByPath);

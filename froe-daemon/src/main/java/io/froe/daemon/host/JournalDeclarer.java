@@ -127,7 +127,7 @@ record JournalDeclarer(
     if (survivors.stream().noneMatch(JournalNodeClient::isFinalized)) {
       throw Status.FAILED_PRECONDITION
           .withDescription(
-              "the JournalNodes have clusterVersion=4, which has no declarations: start the remaining ones once with journalnode.trust-unverified-disk=true")
+              "the JournalNodes have clusterVersion=5, which has no declarations: start the remaining ones once with journalnode.trust-unverified-disk=true")
           .asRuntimeException();
     }
   }

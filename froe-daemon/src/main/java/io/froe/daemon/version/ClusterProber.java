@@ -1,7 +1,5 @@
 package io.froe.daemon.version;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import io.froe.coordinator.version.MemberProber;
 import io.froe.daemon.config.Role;
 import io.froe.protocol.AdminServiceGrpc;
@@ -34,37 +32,25 @@ public final class ClusterProber implements MemberProber {
   static final Duration TIMEOUT = Duration.ofMillis(1400);
 
   private static final Duration ANNOUNCEMENT_INTERVAL = Duration.ofSeconds(10);
-  private static final Duration REPORT_LIFETIME = Duration.ofSeconds(5);
 
   private final Transport transport;
   private final HdfsVersionProber hdfs;
   private final Map<String, String> coordinatorNamesByEndpoint = new ConcurrentSkipListMap<>();
-
-  // A standby of the previous release reports no endpoint. Delete in the next release.
-  private final Cache<String, MemberVersion> oldStandbysByName =
-      CacheBuilder.newBuilder().expireAfterWrite(REPORT_LIFETIME).build();
 
   public ClusterProber(Environment environment, Settings settings, Transport transport) {
     this.transport = transport;
     hdfs = new HdfsVersionProber(environment, settings);
   }
 
-  /** Follows the elections, and keeps passing a finalized version to daemons that have lost it. */
+  /** Follows the elections, and keeps passing the version to daemons that have lost it. */
   public void startProbes(Environment environment, LockService lockService) {
     lockService.watchCoordinator(this::addCoordinator);
-    environment
-        .getClusterVersion()
-        .runWhenFinalized(
-            () -> environment.scheduleRepeatedly(ANNOUNCEMENT_INTERVAL, hdfs::probeDaemons));
+    environment.scheduleRepeatedly(ANNOUNCEMENT_INTERVAL, hdfs::probeDaemons);
   }
 
   public void acceptStandbyReport(NodeReport report) {
     if (report.hasSupportedVersions()) {
       coordinatorNamesByEndpoint.put(report.getEndpoint(), report.getName());
-    } else {
-      oldStandbysByName.put(
-          report.getName(),
-          createMember(Role.COORDINATOR, report.getName(), ProtocolVersion.UNSTATED));
     }
   }
 
@@ -84,13 +70,6 @@ public final class ClusterProber implements MemberProber {
                   .thenApply(
                       coordinators -> {
                         List<MemberVersion> members = new ArrayList<>(coordinators);
-                        oldStandbysByName.asMap().values().stream()
-                            .filter(
-                                standby ->
-                                    coordinators.stream()
-                                        .noneMatch(
-                                            probed -> probed.getName().equals(standby.getName())))
-                            .forEach(members::add);
                         members.addAll(HdfsVersionProber.listMembers(answers));
                         return members.stream()
                             .distinct()

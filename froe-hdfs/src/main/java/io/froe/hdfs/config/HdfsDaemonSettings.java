@@ -24,7 +24,7 @@ public final class HdfsDaemonSettings {
       Setting.defineBoolean(
           "journalnode.trust-unverified-disk",
           false,
-          "Whether a rebooted JournalNode may vote after it has heard from any majority. An old disk can then lose writes, so turn it on only while another JournalNode is gone for good. It applies only to cluster version 4; afterwards, use `admin declare-lost`.");
+          "Whether a rebooted JournalNode may vote after it has heard from any majority. An old disk can then lose writes, so turn it on only while another JournalNode is gone for good. It applies only to cluster version 5; afterwards, use `admin declare-lost`.");
   public static final Setting<Boolean> ACCEPT_OLD_DISK =
       Setting.defineBoolean(
           "namenode.accept-old-disk",
@@ -67,7 +67,7 @@ public final class HdfsDaemonSettings {
       Setting.defineBoolean(
           "datanode.trust-unverified-replicas",
           false,
-          "Whether an HDFS log file, as of cluster version 4, may be sealed from a replica that no peer and no synced length confirms. It can lose writes, so turn it on only while the other replicas are gone for good. For segments, use `admin declare-lost`.");
+          "Whether a log file of cluster version 5 may be sealed from a replica that no peer and no synced length confirms. It can lose writes, so turn it on only while the other replicas are gone for good. After finalization, use `admin declare-lost`.");
   public static final Setting<Duration> DELETION_PERIOD =
       Setting.defineDuration(
           "datanode.deletion-period",

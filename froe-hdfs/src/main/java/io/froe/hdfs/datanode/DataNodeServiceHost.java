@@ -6,6 +6,7 @@ import io.froe.hdfs.client.HdfsDefaults;
 import io.froe.hdfs.client.HdfsSegmentMetadata;
 import io.froe.hdfs.config.HdfsDaemonSettings;
 import io.froe.hdfs.extension.VolatileNotes;
+import io.froe.log.LogSettings;
 import io.froe.logservice.replica.LogService;
 import io.froe.logservice.replica.SegmentDisk;
 import io.froe.logservice.replica.ServiceHost;
@@ -45,6 +46,7 @@ public final class DataNodeServiceHost implements ServiceHost {
 
   private final DataNode dataNode;
   private final ReplicaLossCheck lossCheck;
+  private final boolean trustsUnverifiedReplicas;
   private final VolatileNotes notedLengths;
   private final Map<Long, VolatileNotes.NoteWriter> noteWritersBySegmentId =
       new ConcurrentHashMap<>();
@@ -54,6 +56,9 @@ public final class DataNodeServiceHost implements ServiceHost {
       throws IOException {
     this.dataNode = dataNode;
     this.lossCheck = lossCheck;
+    trustsUnverifiedReplicas =
+        settings.get(HdfsDaemonSettings.TRUST_UNVERIFIED_REPLICAS)
+            && settings.get(LogSettings.USE_SEGMENTS);
     notedLengths =
         new VolatileNotes(
             Path.of(settings.get(HdfsDaemonSettings.SYNCED_LENGTH_DIRECTORY)),
@@ -82,7 +87,8 @@ public final class DataNodeServiceHost implements ServiceHost {
       }
     } catch (IOException | IllegalArgumentException e) {
       logger.error(
-          "Starting without the log service, which clusterVersion=5 needs: {}", e.getMessage());
+          "Starting without the log service, which clusterVersion=6 and log.use-segments need: {}",
+          e.getMessage());
       return;
     }
     CompletableFuture<LogService> service = new CompletableFuture<>();
@@ -127,6 +133,11 @@ public final class DataNodeServiceHost implements ServiceHost {
   @Override
   public void checkLossProven(String nodeId) throws IOException {
     lossCheck.checkLossProven(nodeId);
+  }
+
+  @Override
+  public boolean trustsUnverifiedReplicas() {
+    return trustsUnverifiedReplicas;
   }
 
   /**

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A DataNode states its cluster versions as a suffix of Hadoop's software version, which HDFS sends
- * in each registration and heartbeat: {@code 3.5.0-froe-4-5}.
+ * in each registration and heartbeat: {@code 3.5.0-froe-5-6}.
  */
 public final class DataNodeVersions {
   private static final Pattern SUFFIX = Pattern.compile("-froe-([0-9]{1,9})-([0-9]{1,9})$");

@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The cluster version that a NameNode or a JournalNode has been told. Thread-safe.
  *
- * <p>It is the name of an empty file in a directory that replaces the daemon's lock file. The
- * previous release checks no version, but cannot lock that directory, and so does not start.
+ * <p>It is the name of an empty file in a directory that replaces the daemon's lock file. Release
+ * 6d95c1a5 checks no version, but cannot lock that directory, and so does not start.
  */
 public final class StoredVersion {
   private static final Logger logger = LoggerFactory.getLogger(StoredVersion.class);
@@ -31,7 +31,7 @@ public final class StoredVersion {
   private final String role;
   private final Path directory;
   private final RateLimiter warnings = RateLimiter.create(WARNINGS_PER_SECOND);
-  private volatile int version = ClusterVersion.PREVIOUS;
+  private volatile int version = ClusterVersion.UNSTATED;
 
   /** Throws if this release does not support the stored version. */
   public StoredVersion(Path nodeDirectory, String role) throws IOException {
@@ -48,7 +48,7 @@ public final class StoredVersion {
         }
       }
     }
-    checkSupported(version);
+    checkSupported(Math.max(version, ClusterVersion.PREVIOUS));
   }
 
   /** Durably accepts the version of {@code request}, and returns the start of the response. */

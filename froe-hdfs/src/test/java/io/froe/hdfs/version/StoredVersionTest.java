@@ -14,7 +14,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 final class StoredVersionTest {
-  private static final VersionInterval OLD_DATANODE = DataNodeVersions.parseVersions("3.5.0");
+  private static final VersionInterval OLD_DATANODE =
+      DataNodeVersions.parseVersions("3.5.0-froe-4-5");
 
   @TempDir Path directory;
 
@@ -26,14 +27,14 @@ final class StoredVersionTest {
 
     assertThat(
             first
-                .exchangeVersions(DaemonVersionRequest.newBuilder().setClusterVersion(5).build())
+                .exchangeVersions(DaemonVersionRequest.newBuilder().setClusterVersion(6).build())
                 .getClusterVersion())
-        .isEqualTo(5);
+        .isEqualTo(6);
 
     StoredVersion restarted = new StoredVersion(directory, "namenode");
     assertThat(restarted.findRefusal("peer", OLD_DATANODE).orElseThrow())
-        .contains("supportedVersions=4", "clusterVersion=5");
-    assertThat(restarted.findRefusal("peer", DataNodeVersions.parseVersions("3.5.0-froe-4-5")))
+        .contains("supportedVersions=4-5", "clusterVersion=6");
+    assertThat(restarted.findRefusal("peer", DataNodeVersions.parseVersions("3.5.0-froe-5-6")))
         .isEmpty();
     assertThatThrownBy(() -> Files.write(directory.resolve("froe-namenode.lock"), new byte[0]))
         .isInstanceOf(IOException.class);
@@ -43,15 +44,15 @@ final class StoredVersionTest {
   void admitsALaterReleaseBeforeItKnowsTheVersion() throws IOException {
     assertThat(
             new StoredVersion(directory, "namenode")
-                .findRefusal("peer", ProtocolVersion.createInterval(5, 6)))
+                .findRefusal("peer", ProtocolVersion.createInterval(6, 7)))
         .isEmpty();
   }
 
   @Test
   void refusesTheDiskOfALaterVersion() throws IOException {
-    Files.createDirectories(directory.resolve("froe-journalnode.lock/cluster-version-6"));
+    Files.createDirectories(directory.resolve("froe-journalnode.lock/cluster-version-7"));
 
     assertThatThrownBy(() -> new StoredVersion(directory, "journalnode"))
-        .hasMessageContainingAll("supportedVersions=4-5", "clusterVersion=6");
+        .hasMessageContainingAll("supportedVersions=5-6", "clusterVersion=7");
   }
 }

@@ -14,6 +14,11 @@ public interface ServiceHost {
   /** Throws if a replica of {@code nodeId} that this node does not have may still exist. */
   void checkLossProven(String nodeId) throws IOException;
 
+  /** Cluster version 5 has no declarations of lost nodes. Delete in the next release. */
+  default boolean trustsUnverifiedReplicas() {
+    return false;
+  }
+
   /** Returns true only if the marker's deletion is durable in this node's cluster. Blocks. */
   boolean isMarkerDeleted(long markerId) throws IOException;
 

@@ -158,7 +158,7 @@ final class StoredReplica {
       if (notedLength.isPresent()) {
         lengths.setNotedLength(notedLength.getAsLong());
       } else {
-        lengths.setRecordedLength(record.length());
+        lengths.setRecordedLength(record.length()).setIsTrusted(host.trustsUnverifiedReplicas());
       }
     }
     try (SegmentFile file = openFile()) {

@@ -213,7 +213,7 @@ final class FileFence {
     }
     if (!environment.getClusterVersion().isFinalized()) {
       remedy +=
-          " For a file of cluster version 4 whose other disks are gone for good, restart the remaining DataNodes once with datanode.trust-unverified-replicas=true, unless one is an old image.";
+          " For a file of cluster version 5 whose other disks are gone for good, restart the remaining DataNodes once with datanode.trust-unverified-replicas=true, unless one is an old image.";
     }
     return "no replica is known to be complete."
         + remedy

@@ -2,7 +2,6 @@ package io.froe.log.seal;
 
 import io.froe.log.LogFileNames;
 import io.froe.log.copy.PrefixCopier;
-import io.froe.log.format.FileHeader;
 import io.froe.protocol.SealedLog;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
@@ -10,8 +9,6 @@ import io.froe.runtime.filestore.LogStore;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,19 +68,6 @@ public final class LogSealer {
   /** Returns the copier for the extents of a result, once the caller has recorded it. */
   public PrefixCopier getPrefixCopier() {
     return context.prefixCopier();
-  }
-
-  /** Returns the header of the oldest file of a log that may be in use; empty if it has no file. */
-  public Optional<FileHeader> readFirstHeader(String directory) throws IOException {
-    OptionalLong number =
-        fileStore.listDirectory(directory).stream()
-            .flatMapToLong(entry -> LogFileNames.parseFileNumber(entry.name()).stream())
-            .min();
-    if (number.isEmpty()) {
-      return Optional.empty();
-    }
-    FencedFile file = new FencedFile(environment, fileStore, directory, number.getAsLong());
-    return Optional.of(file.readClosedFile(file::readHeader));
   }
 
   /** Calls {@link #renameDirectory}, then {@link #sealRenamed}. */

@@ -101,7 +101,7 @@ final class LogFileSupplier {
   boolean isInferior(LogFile file) {
     return file.getOutput() instanceof PipelinedFile segment
         ? segment.isDegraded()
-        : LogOutputs.usesSegments(environment);
+        : LogOutputs.usesSegments(environment, settings);
   }
 
   /** Returns whether {@code file} is a segment with too few nodes for the configured quorum. */

@@ -6,10 +6,10 @@ import io.grpc.Status;
 
 /** The format version of an exported backup, which says what its data files may hold. */
 public final class BackupFormats {
-  public static final int NEWEST = 3;
+  public static final int NEWEST = 4;
 
   /** The highest format that the previous release imports. */
-  public static final int UNFINALIZED = 2;
+  public static final int UNFINALIZED = 3;
 
   private BackupFormats() {}
 

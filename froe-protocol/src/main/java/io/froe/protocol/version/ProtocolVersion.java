@@ -8,24 +8,15 @@ import java.util.Optional;
 
 /** The cluster versions that a process states, and the check of a peer's. */
 public final class ProtocolVersion {
-  /**
-   * The value of {@code protocol_version}, which the previous release demands. Release 0.1.0 sends
-   * none, and commit 6caa28a3 sends 2. Delete in the next release, with those fields.
-   */
-  public static final int CURRENT = ClusterVersion.PREVIOUS;
-
   public static final VersionInterval SUPPORTED =
       createInterval(ClusterVersion.PREVIOUS, ClusterVersion.NEWEST);
 
   /** What a member that states no versions supports. */
   public static final VersionInterval UNSTATED =
-      createInterval(ClusterVersion.PREVIOUS, ClusterVersion.PREVIOUS);
+      createInterval(ClusterVersion.UNSTATED, ClusterVersion.UNSTATED);
 
   public static final AllocateIncarnationRequest INCARNATION_REQUEST =
-      AllocateIncarnationRequest.newBuilder()
-          .setProtocolVersion(CURRENT)
-          .setSupportedVersions(SUPPORTED)
-          .build();
+      AllocateIncarnationRequest.newBuilder().setSupportedVersions(SUPPORTED).build();
 
   public static final FinalizeVersionRequest FINALIZATION_REQUEST =
       FinalizeVersionRequest.newBuilder().setClusterVersion(ClusterVersion.NEWEST).build();
@@ -36,14 +27,9 @@ public final class ProtocolVersion {
     return VersionInterval.newBuilder().setMin(min).setMax(max).build();
   }
 
-  /** Returns {@code stated}, or the one version of a release that states no interval. */
-  public static VersionInterval resolveInterval(VersionInterval stated, int protocolVersion) {
-    return stated.getMax() > 0 ? stated : createInterval(protocolVersion, protocolVersion);
-  }
-
   /** Returns {@code stated}, or {@link #UNSTATED} if it is unset. */
   public static VersionInterval resolveInterval(VersionInterval stated) {
-    return resolveInterval(stated, ClusterVersion.PREVIOUS);
+    return stated.getMax() > 0 ? stated : UNSTATED;
   }
 
   public static boolean containsVersion(VersionInterval interval, int version) {
@@ -52,7 +38,7 @@ public final class ProtocolVersion {
 
   public static String formatInterval(VersionInterval interval) {
     return interval.getMin() == interval.getMax()
-        ? formatVersion(interval.getMax())
+        ? Integer.toString(interval.getMax())
         : interval.getMin() + "-" + interval.getMax();
   }
 
@@ -63,18 +49,14 @@ public final class ProtocolVersion {
         ? Optional.empty()
         : Optional.of(
             "%s has supportedVersions=%s, but the cluster has clusterVersion=%s. Follow the upgrade steps in CHANGELOG.md"
-                .formatted(peer, formatInterval(supported), formatVersion(clusterVersion)));
+                .formatted(peer, formatInterval(supported), clusterVersion));
   }
 
-  /** Like {@link #findMismatch}, but a client may also be one version behind its cluster. */
+  /** Like {@link #findMismatch}, but a client may be behind its cluster. */
   public static Optional<String> findClientMismatch(VersionInterval stated, int clusterVersion) {
     VersionInterval supported = resolveInterval(stated);
-    return containsVersion(supported, ClusterVersion.PREVIOUS)
+    return supported.getMin() <= clusterVersion
         ? Optional.empty()
         : findMismatch("this froe-client", supported, clusterVersion);
-  }
-
-  private static String formatVersion(int version) {
-    return version == 0 ? "0 (Froe 0.1.0)" : Integer.toString(version);
   }
 }

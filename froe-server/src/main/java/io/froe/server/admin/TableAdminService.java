@@ -66,11 +66,8 @@ public final class TableAdminService extends BigtableTableAdminGrpc.BigtableTabl
   @Override
   public void createTable(CreateTableRequest request, StreamObserver<Table> observer) {
     try {
-      if (request.getTable().hasRowKeySchema()) {
-        // A coordinator of the previous release would ignore the field.
-        VersionGate.checkFinalized(clusterVersion, "row_key_schema");
-      }
       if (request.getTable().hasChangeStreamConfig()) {
+        // A coordinator of the previous release would ignore the field.
         VersionGate.checkFinalized(clusterVersion, "change_stream_config");
       }
     } catch (StatusRuntimeException e) {

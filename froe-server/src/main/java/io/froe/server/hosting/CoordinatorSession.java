@@ -125,7 +125,6 @@ public final class CoordinatorSession implements CoordinatorLink {
                     .setVersion(version)
                     .addAllEpochs(
                         environment.getClusterVersion().isFinalized() ? epochs.get() : List.of())
-                    .setProtocolVersion(ProtocolVersion.CURRENT)
                     .setSupportedVersions(ProtocolVersion.SUPPORTED))
             .build());
   }

@@ -92,9 +92,9 @@ final class HeartbeatSender {
             .setMemoryBytes(context.getMemoryBytes());
     if (environment.getClusterVersion().isFinalized()) {
       heartbeat.setMonotonicNanos(nowNanos);
-      if (context.getClock().hasExpiryTime()) {
-        heartbeat.setExpiryMicros(context.getClock().getExpiryMicros());
-      }
+    }
+    if (context.getClock().hasExpiryTime()) {
+      heartbeat.setExpiryMicros(context.getClock().getExpiryMicros());
     }
     ranges.getRanges().forEach(hosted -> addRange(heartbeat, hosted));
     standbys.addReports(heartbeat);

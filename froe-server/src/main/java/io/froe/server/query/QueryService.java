@@ -10,7 +10,6 @@ import com.google.rpc.Code;
 import io.froe.client.dispatch.Dispatcher;
 import io.froe.client.status.FroeException;
 import io.froe.protocol.PreparedQuery;
-import io.froe.protocol.version.VersionGate;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Failures;
 import io.froe.runtime.Settings;
@@ -140,10 +139,10 @@ public final class QueryService {
       long requestBytes, StreamObserver<?> observer, LongSupplier deadlines) {
     try {
       if (context.dispatcher().getRoutingTable().getVersion() == null) {
-        // The server does not know the cluster's version yet either.
+
         throw new QueryException(Code.UNAVAILABLE, "the server has not yet reached a coordinator");
       }
-      VersionGate.checkFinalized(context.environment().getClusterVersion(), "SQL");
+
       QueryLimits limits = new QueryLimits(context, budget, deadlines);
       limits.reserveBytes(CALL_OVERHEAD_BYTES + requestBytes);
       return limits;

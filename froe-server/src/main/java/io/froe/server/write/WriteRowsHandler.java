@@ -198,11 +198,8 @@ final class WriteRowsHandler {
           entry.getIdempotency().getToken().isEmpty()
               ? clientToken
               : WriteTokens.convertExternalToken(
-                  entry,
-                  nowMicros,
-                  table.getVersion(),
-                  host.getRangeContext().getEnvironment().getClusterVersion().isFinalized(),
-                  host.getRangeContext().getTokenStamps());
+                  entry, nowMicros, table.getVersion(), host.getRangeContext().getTokenStamps());
+
       if (token != null
           && token.isRetryMark()
           && !RetriedWrite.isRepeatable(entry.getMutationsList())) {

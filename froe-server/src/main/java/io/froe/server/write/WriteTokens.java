@@ -52,17 +52,9 @@ public final class WriteTokens {
             run.getEpochs(index));
   }
 
-  /**
-   * Converts the {@code idempotency} field. A token without a start time counts as new.
-   *
-   * @param allowsEviction whether every server recognizes an evictable token
-   */
+  /** Converts the {@code idempotency} field. A token without a start time counts as new. */
   static WriteToken convertExternalToken(
-      MutateRowsRequest.Entry entry,
-      long nowMicros,
-      long schemaVersion,
-      boolean allowsEviction,
-      TokenStamps stamps)
+      MutateRowsRequest.Entry entry, long nowMicros, long schemaVersion, TokenStamps stamps)
       throws InvalidRequestException {
     ByteString bytes = entry.getIdempotency().getToken();
     int size = bytes.size();
@@ -84,6 +76,6 @@ public final class WriteTokens {
       return token.markAsRetry(bytes.startsWith(NEW_TIMESTAMP_RETRY));
     }
     token = token.withExternalEpochStamp(stamps.findEpoch(bytes));
-    return allowsEviction && startMicros != 0 ? token.markAsEvictable() : token;
+    return startMicros != 0 ? token.markAsEvictable() : token;
   }
 }

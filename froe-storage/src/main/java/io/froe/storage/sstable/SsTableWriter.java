@@ -61,8 +61,7 @@ public final class SsTableWriter {
 
   /** Returns the newest format that every member of the cluster reads. */
   public static int getFormatVersion(ClusterVersion clusterVersion) {
-    // Delete the writing of version 2 with the next cluster version.
-    return clusterVersion.isFinalized() ? FORMAT_VERSION : SERIES_VERSION;
+    return clusterVersion.isFinalized() ? FORMAT_VERSION : COLUMNAR_VERSION;
   }
 
   public void add(Entry entry) throws IOException {

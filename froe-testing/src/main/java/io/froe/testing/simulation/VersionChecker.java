@@ -1,6 +1,7 @@
 package io.froe.testing.simulation;
 
 import com.google.protobuf.Message;
+import io.froe.log.LogSettings;
 import io.froe.protocol.AdminServiceGrpc;
 import io.froe.protocol.version.PreviousSchema;
 import io.froe.runtime.ClusterVersion;
@@ -23,14 +24,14 @@ final class VersionChecker {
       Pattern.compile(
           String.join(
               "|",
-              ".*\\.supported_versions",
-              ".*\\.cluster_version",
-              "froe.CoordinatorMessage.padding",
+              "froe.BoundQuery.plan_fingerprint",
+              "froe.ScanRequest.returns_split_key",
+              "froe.ScanPage.split_key",
               "froe.GetRoutesRequest.accepts_pages",
-              "froe.AttemptValidity.(confirmation_durations_millis|sender_id)"));
+              "froe.AttemptValidity.sender_id"));
 
   /** Of snapshots, of the mirror and of SSTables. */
-  private static final int MAX_PREVIOUS_FORMAT_VERSION = 2;
+  private static final int MAX_PREVIOUS_FORMAT_VERSION = 3;
 
   private static final int SSTABLE_VERSION_OFFSET_FROM_END = 21;
 
@@ -52,7 +53,8 @@ final class VersionChecker {
             (process, operation, path) -> {
               if (operation == FileOperation.CLOSE) {
                 checker.checkFile(process, path);
-              } else if (operation == FileOperation.SYNC) {
+              } else if (operation == FileOperation.SYNC
+                  && !cluster.getSettings().get(LogSettings.USE_SEGMENTS)) {
                 checker.checkLogKind(process, path);
               }
               return null;

@@ -15,16 +15,16 @@ import picocli.CommandLine;
 class ChaosIT {
   /**
    * The cluster is small and the pause limit is that of P4, because a test asserts no speed. At
-   * {@code clusterVersion} 4, the logs are HDFS files.
+   * {@code clusterVersion} 5, the logs are HDFS files.
    */
   @ParameterizedTest
   @CsvSource({
-    "25s, 1, 0, 'pause-server,kill-server-then-coordinator,pause-datanode', 5",
-    "1s, 3, 0, 'silence-host,corrupt-standby-disk,full-datanode-disk', 5",
-    "1s, 1, 1, kill-server, 5",
-    "1s, 2, 0, 'corrupt-replicas,destroy-two-log-replicas', 5",
-    "1s, 4, 0, 'kill-server-then-coordinator,pause-datanode,silence-host,full-datanode-disk', 4",
-    "1s, 1, 1, kill-server, 4"
+    "25s, 1, 0, 'pause-server,kill-server-then-coordinator,pause-datanode', 6",
+    "1s, 3, 0, 'silence-host,corrupt-standby-disk,full-datanode-disk', 6",
+    "1s, 1, 1, kill-server, 6",
+    "1s, 2, 0, 'corrupt-replicas,destroy-two-log-replicas', 6",
+    "1s, 4, 0, 'kill-server-then-coordinator,pause-datanode,silence-host,full-datanode-disk', 5",
+    "1s, 1, 1, kill-server, 5"
   })
   void shortRunKeepsAllPromises(
       String duration,

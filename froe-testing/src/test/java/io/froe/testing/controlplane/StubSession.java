@@ -109,7 +109,6 @@ final class StubSession {
                     .setAddress(address)
                     .setVersion(version)
                     .addAllEpochs(epochs)
-                    .setProtocolVersion(ProtocolVersion.CURRENT)
                     .setSupportedVersions(ProtocolVersion.SUPPORTED))
             .build());
   }

@@ -234,7 +234,7 @@ final class TakeoverTest {
     cluster.runSeconds(5);
 
     assertThat(cluster.hdfs.connectDirectly().listDirectory("/catalog"))
-        .filteredOn(entry -> !entry.name().equals("version-5"))
+        .filteredOn(entry -> !entry.name().equals("version-6"))
         .hasSize(1);
   }
 

@@ -315,23 +315,15 @@ final class QueryApiTest {
   }
 
   @Test
-  void queriesAndKeySchemasNeedAFinalizedVersion() throws IOException {
+  void queriesAndKeySchemasNeedNoFinalization() throws IOException {
     try (SimulatedCluster cluster =
         SimulatedCluster.createBuilder(1).usePreviousVersion().startCluster()) {
-      assertThatThrownBy(() -> executeQuery(cluster, "SELECT 1"))
-          .hasMessageContaining("FAILED_PRECONDITION");
-      assertThatThrownBy(() -> prepareQuery(cluster, "SELECT 1"))
-          .hasMessageContaining("FAILED_PRECONDITION");
-      assertThatThrownBy(
-              () ->
-                  cluster
-                      .getSimulation()
-                      .await(
-                          cluster
-                              .getClient()
-                              .createTable(SampleTable.createTableRequest().build())))
-          .hasMessageContaining("FAILED_PRECONDITION");
-      cluster.getAdmin().finalizeVersion();
+      assertThat(
+              cluster
+                  .getSimulation()
+                  .await(cluster.getClient().createTable(SampleTable.createTableRequest().build()))
+                  .hasRowKeySchema())
+          .isTrue();
       assertThat(executeQuery(cluster, "SELECT 1")).containsExactly(List.of(1L));
     }
   }

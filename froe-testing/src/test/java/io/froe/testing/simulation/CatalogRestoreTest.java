@@ -741,7 +741,7 @@ final class CatalogRestoreTest {
     assertThat(copy.listNames()).isNotEmpty();
     for (String name : copy.listNames()) {
       ByteBuffer frame = ByteBuffer.wrap(Files.readAllBytes(directory.resolve(name)));
-      assertThat(frame.getInt(Integer.BYTES)).as("formatVersion of %s", name).isEqualTo(3);
+      assertThat(frame.getInt(Integer.BYTES)).as("formatVersion of %s", name).isEqualTo(4);
     }
   }
 

@@ -6,10 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.bigtable.admin.v2.DeleteTableRequest;
 import io.froe.daemon.config.SettingsCatalog;
-import io.froe.log.LogFileNames;
-import io.froe.log.format.BatchHeader;
-import io.froe.log.format.FileHeader;
-import io.froe.log.format.LogFile;
 import io.froe.log.write.LogWriter;
 import io.froe.protocol.AcceptLossRequest;
 import io.froe.protocol.AdminServiceGrpc;
@@ -17,13 +13,10 @@ import io.froe.protocol.LossReport;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.StorePaths;
-import io.froe.simulation.Breakpoint;
 import io.froe.simulation.FileFault;
 import io.froe.simulation.FileOperation;
-import io.froe.simulation.Simulation;
 import io.froe.simulation.StorageNode;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -43,7 +36,6 @@ final class FenceDelayTest {
           .putSetting("log.file-size", "10MB")
           .putSetting(VALIDITY_KEY, "2s")
           .build();
-  private final Simulation simulation = cluster.getSimulation();
   private final FileStore store = cluster.getHdfs().connectDirectly();
   private SimulatedTable table;
   private long incarnation;
@@ -98,37 +90,6 @@ final class FenceDelayTest {
 
     assertThat(report.getIsAccepted()).isTrue();
     assertThatIOException().isThrownBy(() -> viaZombie.putRow("late", "value"));
-  }
-
-  /** The previous release has no limit. A file below the log's first stands in for its header. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void waitsForTheHeaderOfAServerOfThePreviousRelease(boolean hasTakeover) throws IOException {
-    String stagedPath = "/header";
-    LogFile file = new LogFile(stagedPath, 0, store.createDataFile(stagedPath));
-    file.writeControlBatch(
-        BatchHeader.Type.FILE_HEADER,
-        new FileHeader(0, Duration.ofSeconds(45), Duration.ofMillis(200)).encodePayload());
-    file.getOutput().close();
-    incarnation = cluster.getServerNames().size() + 1L;
-    String directory = StorePaths.getLogDirectory(incarnation);
-    Breakpoint firstFile =
-        cluster.getHdfs().addBreakpoint(FileOperation.CREATE_FILE, directory + "/");
-    cluster.getProcess(ZOMBIE).crash();
-    cluster.startNode(ZOMBIE);
-    cluster.runUntil(firstFile::isReached);
-    store.rename(stagedPath, LogFileNames.getPath(directory, 0));
-    firstFile.resume();
-    cluster.getAdmin().awaitServing();
-    simulation.runFor(Duration.ofSeconds(5));
-    store.delete(LogFileNames.getPath(directory, 0));
-    startFailingSeal(hasTakeover);
-    long renameNanos = simulation.getNowNanos();
-
-    deleteTable();
-
-    assertThat(Duration.ofNanos(simulation.getNowNanos() - renameNanos))
-        .isGreaterThan(Duration.ofSeconds(45));
   }
 
   @Test

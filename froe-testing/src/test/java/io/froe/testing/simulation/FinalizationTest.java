@@ -56,6 +56,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cluster that starts at the previous version. */
 final class FinalizationTest {
+  private static final VersionInterval PREVIOUS_VERSIONS = ProtocolVersion.createInterval(4, 5);
+
   private final SimulatedCluster cluster =
       SimulatedCluster.createBuilder(1).usePreviousVersion().startCluster();
   private final SimulatedAdmin admin = cluster.getAdmin();
@@ -73,12 +75,12 @@ final class FinalizationTest {
     cluster.restartAfterPowerLoss();
     admin.awaitServing();
     assertThat(listFinalizedNodes()).isEmpty();
-    assertThat(store.listDirectory("/catalog")).hasSize(1);
+    assertThat(store.exists("/catalog/version-6")).isFalse();
 
     admin.finalizeVersion();
 
     assertThat(listFinalizedNodes()).containsAll(cluster.getServerNames());
-    assertThat(store.exists("/catalog/version-5")).isTrue();
+    assertThat(store.exists("/catalog/version-6")).isTrue();
     cluster.restartAfterPowerLoss();
     cluster.runUntil(() -> listFinalizedNodes().equals(cluster.getNodeNames()));
     table.verifyRows();
@@ -100,7 +102,7 @@ final class FinalizationTest {
 
     cluster.runUntil(() -> listFinalizedNodes().containsAll(cluster.getServerNames()));
     assertThat(call).isCompletedExceptionally();
-    assertThat(store.exists("/catalog/version-5")).isTrue();
+    assertThat(store.exists("/catalog/version-6")).isTrue();
   }
 
   @Test
@@ -112,9 +114,10 @@ final class FinalizationTest {
 
     assertThat(listFinalizedNodes()).isEmpty();
     assertThatThrownBy(this::allocateOldIncarnation)
-        .hasMessageContainingAll("FAILED_PRECONDITION", "supportedVersions=4", "clusterVersion=5");
+        .hasMessageContainingAll(
+            "FAILED_PRECONDITION", "supportedVersions=4-5", "clusterVersion=6");
     stall.cancel();
-    assertThat(cluster.getSimulation().await(call).getClusterVersion()).isEqualTo(5);
+    assertThat(cluster.getSimulation().await(call).getClusterVersion()).isEqualTo(6);
   }
 
   @Test
@@ -154,7 +157,7 @@ final class FinalizationTest {
     assertThat(registerOldServer(incarnation).getIsFenced()).isFalse();
 
     assertThatThrownBy(admin::finalizeVersion)
-        .hasMessageContainingAll("FAILED_PRECONDITION", "server old has supportedVersions=4");
+        .hasMessageContainingAll("FAILED_PRECONDITION", "server old has supportedVersions=4-5");
 
     admin.fenceServer("old");
     admin.finalizeVersion();
@@ -188,15 +191,15 @@ final class FinalizationTest {
     FinalizeVersionRequest request =
         ProtocolVersion.FINALIZATION_REQUEST.toBuilder().addLostMemberNames("nn").build();
     cluster.setProbedMembers(
-        List.of(unreachable.toBuilder().setSupportedVersions(ProtocolVersion.UNSTATED).build()));
+        List.of(unreachable.toBuilder().setSupportedVersions(PREVIOUS_VERSIONS).build()));
     assertThatThrownBy(() -> admin.call(AdminServiceGrpc.getFinalizeVersionMethod(), request))
-        .hasMessageContaining("namenode nn has supportedVersions=4");
+        .hasMessageContaining("namenode nn has supportedVersions=4-5");
 
     cluster.setProbedMembers(List.of(unreachable));
 
     assertThatThrownBy(admin::finalizeVersion).hasMessageContaining("namenode nn is unreachable");
     assertThat(admin.call(AdminServiceGrpc.getFinalizeVersionMethod(), request).getClusterVersion())
-        .isEqualTo(5);
+        .isEqualTo(6);
   }
 
   @Test
@@ -219,14 +222,14 @@ final class FinalizationTest {
                     new CatalogRestorer(tool, cluster.getHdfs().connect(tool), List.of(copy))
                         .restoreCatalog("/lost+found/1")));
 
-    assertThat(store.exists("/catalog/version-5")).isTrue();
+    assertThat(store.exists("/catalog/version-6")).isTrue();
     cluster.startStoppedNodes();
     table.verifyRows();
     assertThat(
             admin
                 .call(AdminServiceGrpc.getGetVersionsMethod(), VersionQuery.getDefaultInstance())
                 .getClusterVersion())
-        .isEqualTo(5);
+        .isEqualTo(6);
   }
 
   @Test
@@ -235,30 +238,31 @@ final class FinalizationTest {
     SimulatedProcess standby =
         cluster.getProcess(active.getName().endsWith("0") ? "coordinator-1" : "coordinator-0");
 
-    store.createDirectories("/catalog/version-6");
+    store.createDirectories("/catalog/version-7");
 
     cluster.runUntil(() -> !standby.isAlive());
-    assertThat(standby.getHaltReason()).contains("supportedVersions=4-5", "clusterVersion=6");
+    assertThat(standby.getHaltReason()).contains("supportedVersions=5-6", "clusterVersion=7");
   }
 
   @Test
   void servesThePreviousClientButNoLaterOne() throws IOException {
     ClusterVersion clientVersion = cluster.getClient().getRoutingTable().getClusterVersion();
-    assertThatThrownBy(() -> fetchRoutes(ProtocolVersion.createInterval(5, 6)))
+    assertThatThrownBy(() -> fetchRoutes(ProtocolVersion.createInterval(6, 7)))
         .hasMessageContainingAll(
-            "FAILED_PRECONDITION", "supportedVersions=5-6", "clusterVersion=4");
+            "FAILED_PRECONDITION", "supportedVersions=6-7", "clusterVersion=5");
     cluster.createTable().putRow("row", "value");
     assertThat(clientVersion.isFinalized()).isFalse();
 
     admin.finalizeVersion();
 
+    assertThat(fetchRoutes(PREVIOUS_VERSIONS).getUpdatesList()).isNotEmpty();
     assertThat(fetchRoutes(VersionInterval.getDefaultInstance()).getUpdatesList()).isNotEmpty();
     cluster.runUntil(clientVersion::isFinalized);
   }
 
   @Test
   void backupOfTheNewestFormatNeedsAFinalizedCluster() throws IOException {
-    byte[] manifest = BackupManifest.newBuilder().setFormatVersion(3).build().toByteArray();
+    byte[] manifest = BackupManifest.newBuilder().setFormatVersion(4).build().toByteArray();
     store.createDirectories("/imports/1");
     WritableFile file = store.createDataFile("/imports/1/manifest");
     file.write(manifest, 0, manifest.length);
@@ -286,20 +290,24 @@ final class FinalizationTest {
         .setSeconds(cluster.getSimulation().getWallMicros() / 1_000_000 + 86_400);
     admin.call(AdminServiceGrpc.getCreateBackupMethod(), creation.build());
     var method = AdminServiceGrpc.getExportBackupMethod();
-    ExportBackupRequest oldRequest = ExportBackupRequest.newBuilder().setName("b").build();
-    assertThat(admin.call(method, oldRequest).getFormatVersion()).isEqualTo(2);
+    ExportBackupRequest oldRequest =
+        ExportBackupRequest.newBuilder()
+            .setName("b")
+            .setSupportedVersions(PREVIOUS_VERSIONS)
+            .build();
+    assertThat(admin.call(method, oldRequest).getFormatVersion()).isEqualTo(3);
 
     admin.finalizeVersion();
 
     assertThatThrownBy(() -> admin.call(method, oldRequest))
-        .hasMessageContainingAll("supportedVersions=4", "clusterVersion=5");
+        .hasMessageContainingAll("supportedVersions=4-5", "clusterVersion=6");
     assertThat(
             admin
                 .call(
                     method,
                     oldRequest.toBuilder().setSupportedVersions(ProtocolVersion.SUPPORTED).build())
                 .getFormatVersion())
-        .isEqualTo(3);
+        .isEqualTo(4);
   }
 
   @Test
@@ -322,10 +330,10 @@ final class FinalizationTest {
   @Test
   void gateNamesANestedNewField() {
     SnapshotChunk.Builder chunk = SnapshotChunk.newBuilder();
-    chunk.addRecordsBuilder().setVersionFinalized(5);
+    chunk.addRecordsBuilder().getLogSealedBuilder();
 
     assertThatThrownBy(() -> VersionGate.checkFields(new ClusterVersion(), chunk.build()))
-        .hasMessageContainingAll("froe.CatalogRecord.version_finalized", "--finalize");
+        .hasMessageContainingAll("froe.CatalogRecord.log_sealed", "--finalize");
   }
 
   @Test
@@ -360,7 +368,9 @@ final class FinalizationTest {
         admin
             .call(
                 CoordinatorServiceGrpc.getAllocateIncarnationMethod(),
-                AllocateIncarnationRequest.newBuilder().setProtocolVersion(4).build())
+                AllocateIncarnationRequest.newBuilder()
+                    .setSupportedVersions(PREVIOUS_VERSIONS)
+                    .build())
             .getIncarnation();
     store.createDirectories(StorePaths.getLogDirectory(incarnation));
     return incarnation;
@@ -371,7 +381,7 @@ final class FinalizationTest {
     ServerMessage.Builder message = ServerMessage.newBuilder();
     message
         .getRegistrationBuilder()
-        .setProtocolVersion(4)
+        .setSupportedVersions(PREVIOUS_VERSIONS)
         .getAddressBuilder()
         .setIncarnation(incarnation)
         .setName("old")

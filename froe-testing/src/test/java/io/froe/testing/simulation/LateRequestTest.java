@@ -505,8 +505,7 @@ final class LateRequestTest {
         .setOwner(cluster.getAdmin().findIncarnation("server-0"))
         .setStartNanos(clock.getClockNanos())
         .addTimeoutsMillis(9000)
-        .addConfirmationAgesMicros(1)
-        .setReturnsDeferrals(true);
+        .addConfirmationAgesMicros(1);
     network.blockLink(CLIENT_HOST, "server-0");
     CompletableFuture<WriteRowsResponse> response =
         table.startCall(

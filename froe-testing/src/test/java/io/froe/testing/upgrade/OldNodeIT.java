@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 @Tag("full")
 final class OldNodeIT {
   private static final String REFUSAL =
-      "has supportedVersions=4, but the cluster has clusterVersion=5";
+      "has supportedVersions=4-5, but the cluster has clusterVersion=6";
   private static final ImmutableList<String> OLD_NODES =
       ImmutableList.of("journalnode-2", "namenode-1", "datanode-5", "coordinator-1", "server-4");
 
@@ -37,7 +37,7 @@ final class OldNodeIT {
     VersionClient versions =
         new VersionClient(launcher.getAdminClient(), LocalCluster.START_TIMEOUT);
     assertThatThrownBy(() -> versions.finalizeVersion(List.of()))
-        .hasMessageContainingAll("FAILED_PRECONDITION", "supportedVersions=4");
+        .hasMessageContainingAll("FAILED_PRECONDITION", "supportedVersions=4-5");
     restartAsUpgraded(
         launcher.getNodes().stream()
             .filter(node -> node.role() != Role.ZOOKEEPER)
@@ -54,7 +54,7 @@ final class OldNodeIT {
         () -> {
           List<String> blockers = versions.fetchVersions().getBlockersList();
           return blockers.size() == OLD_NODES.size()
-              && blockers.stream().allMatch(blocker -> blocker.endsWith("supportedVersions=4"));
+              && blockers.stream().allMatch(blocker -> blocker.endsWith("supportedVersions=4-5"));
         });
     restartAsUpgraded(OLD_NODES);
     Polling.waitUntil(
@@ -62,9 +62,9 @@ final class OldNodeIT {
         LocalCluster.START_TIMEOUT,
         () -> versions.fetchVersions().getBlockersCount() == 0);
 
-    assertThat(versions.finalizeVersion(List.of()).getClusterVersion()).isEqualTo(5);
+    assertThat(versions.finalizeVersion(List.of()).getClusterVersion()).isEqualTo(6);
 
-    checkCoordinatorIsReplaced();
+    checkCoordinatorIsRefused();
     for (String name : List.of("server-4", "datanode-5")) {
       startAsPrevious(name);
       waitForMessage(name, REFUSAL);
@@ -73,10 +73,10 @@ final class OldNodeIT {
       Node node = launcher.getNode(name);
       Path marker =
           DirectoryLocks.getLockPath(node.dataDirectory(), node.role().toString())
-              .resolve("cluster-version-5");
+              .resolve("cluster-version-6");
       Polling.waitUntil(marker + " exists", LocalCluster.START_TIMEOUT, () -> Files.exists(marker));
       startAsPrevious(name);
-      waitForMessage(name, ".lock: Is a directory");
+      waitForMessage(name, REFUSAL);
     }
     launcher.destroyNode("journalnode-2");
     startAsPrevious("journalnode-2");
@@ -87,18 +87,11 @@ final class OldNodeIT {
     }
   }
 
-  private void checkCoordinatorIsReplaced() throws IOException {
+  private void checkCoordinatorIsRefused() throws IOException {
     launcher.killNodes(List.of("coordinator-0", "coordinator-1"));
     startAsPrevious("coordinator-1");
-    waitForMessage(
-        "coordinator-1", "It failed with java.io.IOException: directory=/catalog has entries");
+    waitForMessage("coordinator-1", REFUSAL);
     launcher.startNode("coordinator-0");
-    waitForMessage(
-        "coordinator-0",
-        "Replacing the coordinator at "
-            + launcher.getNode("coordinator-1").getEndpoint()
-            + ": it "
-            + REFUSAL);
     Polling.waitUntil(
         "a coordinator is active",
         LocalCluster.START_TIMEOUT,
