@@ -1,11 +1,13 @@
-# A log abandons new files because the NameNode is slow
+# A log abandoned new files because the NameNode was slow
 
 **Found by.** The run on 400 servers, in which 22 healthy servers were fenced after a rack's loss.
 
-**Symptom.** NameNode responses take 650 ms for all clients, and one server loses both its log files. It abandons each new file as overdue. On separate processes, its ranges served nothing for the 25 s observed. Commit 97f906be also fenced it for slow syncs. That no longer happens with segments, whose evidence times only the replicas.
+**Symptom.** NameNode responses take 650 ms for all clients, and one server loses both its log files. It abandoned each new file as overdue, and its ranges served nothing for the 25 s observed. Commit 97f906be also fenced it for slow syncs.
 
-**Cause.** A file's first sync includes the NameNode's writes (`SegmentWriter.publishSegment`), but `HeaderSyncTimeout` gives it 600 ms, doubled after every second failure. Each further file repeats all calls. For HDFS files, before finalization, `SyncRecorder` still charges those calls to the pipeline.
+**Cause.** A file's first sync included the NameNode's writes, but got 600 ms, doubled after every second failure. Each further file repeated all calls, and each abandoned one finished its own. For HDFS files, `SyncRecorder` charged those calls to the pipeline.
 
-**Open, and untried.** The timeout should cover only the DataNodes' part, and a late header should be accepted.
+**Fix.** `HeaderSync` times a segment's replicas, and its publication only if a replica was left out or a node of the marker is unresponsive. A late file is used if it catches up during the NameNode call that precedes the next file. An abandoned segment is not published. The header sync of an HDFS file is evidence only once the file is abandoned. After a rack's loss, logs that have a replica to spare order their new standby files 3 to 10 s later.
 
-**Test.** `SlowNameNodeTest.abandonsNoLogFileOfHealthyDataNodes`, expected to fail. `keepsAServerThatReplacesBothLogFiles` covers the fence.
+**Test.** `SlowNameNodeTest.abandonsNoLogFileOfHealthyDataNodes`, `NameNodeLatencyTest` and `TwentyRacksTest`.
+
+**Cost.** Reasoned: if a DataNode answers pings and syncs the header, and then stalls in the marker's write, the writer waits for HDFS's pipeline timeout instead of 600 ms.

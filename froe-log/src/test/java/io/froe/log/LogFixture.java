@@ -43,9 +43,13 @@ public final class LogFixture implements AutoCloseable {
   }
 
   public LogFixture(LogKind kind, long seed, int nodeCount) {
+    this(kind, seed, nodeCount, 3);
+  }
+
+  public LogFixture(LogKind kind, long seed, int nodeCount, int rackCount) {
     settings = kind.applyTo(Settings.DEFAULTS).withValue(LogSettings.BATCH_SIZE, "2KB");
     simulation = new Simulation(seed);
-    hdfs = new SimulatedHdfs(simulation, nodeCount, 3);
+    hdfs = new SimulatedHdfs(simulation, nodeCount, rackCount);
     directStore = hdfs.connectDirectly();
     writerProcess = simulation.createProcess("writer");
     if (kind == LogKind.HDFS_FILES) {

@@ -69,6 +69,17 @@ final class SimulatedSegmentWriter implements PipelinedFile {
   }
 
   @Override
+  public void syncReplicas() throws IOException {
+    sendBytes(FileOperation.SYNC, content.writtenLength);
+    segment.syncReplicas();
+  }
+
+  @Override
+  public void publishReplicas() throws IOException {
+    segment.publishReplicas();
+  }
+
+  @Override
   public void close() throws IOException {
     sendBytes(FileOperation.CLOSE, content.writtenLength);
     segment.close();

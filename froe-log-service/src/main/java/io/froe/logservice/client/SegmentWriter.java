@@ -43,6 +43,7 @@ final class SegmentWriter implements PipelinedFile {
   private final ReplicatedStream stream;
   private final SegmentDescriptor.Builder descriptor = SegmentDescriptor.newBuilder();
   private volatile Set<String> nodeNames;
+  private volatile boolean isPublishing;
   private volatile boolean isPublished;
   private volatile SegmentLayout layout = SegmentLayout.UNKNOWN;
 
@@ -107,6 +108,12 @@ final class SegmentWriter implements PipelinedFile {
 
   @Override
   public void sync() throws IOException {
+    syncReplicas();
+    publishReplicas();
+  }
+
+  @Override
+  public void syncReplicas() throws IOException {
     CompletableFuture<@Nullable IOException> outcome = new CompletableFuture<>();
     try {
       stream.startSync(outcome::complete);
@@ -114,6 +121,18 @@ final class SegmentWriter implements PipelinedFile {
       if (failure != null) {
         throw failure;
       }
+      if (!isPublished) {
+        environment.await(stream.awaitCatchUp(CATCH_UP_TIMEOUT));
+      }
+    } catch (IOException e) {
+      abort();
+      throw e;
+    }
+  }
+
+  @Override
+  public void publishReplicas() throws IOException {
+    try {
       if (!isPublished) {
         publishSegment();
       }
@@ -146,6 +165,9 @@ final class SegmentWriter implements PipelinedFile {
 
   @Override
   public boolean hasUnresponsiveNode() {
+    if (isPublishing && !isPublished) {
+      return marker.hasUnresponsiveNode();
+    }
     Set<String> unresponsiveNames = placement.unresponsiveNodeNames().get();
     if (!isPublished || unresponsiveNames.isEmpty()) {
       return !unresponsiveNames.isEmpty();
@@ -189,7 +211,7 @@ final class SegmentWriter implements PipelinedFile {
   }
 
   private void publishSegment() throws IOException {
-    environment.await(stream.awaitCatchUp(CATCH_UP_TIMEOUT));
+    isPublishing = true;
     descriptor.addAllNodes(stream.listNodes());
     stream.checkUsable();
     layout = findLayout(metadata, descriptor.getNodesList(), descriptor.getAcknowledgmentCount());

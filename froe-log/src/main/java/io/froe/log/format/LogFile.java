@@ -103,6 +103,16 @@ public final class LogFile {
     synced = written;
   }
 
+  /** Like {@link #syncBatches}, but leaves a new segment unpublished. */
+  public void syncReplicas() throws IOException {
+    if (output instanceof PipelinedFile segment) {
+      segment.syncReplicas();
+    } else {
+      output.sync();
+    }
+    synced = written;
+  }
+
   private void writeBatch(BatchHeader header, byte[] payload) throws IOException {
     byte[] stored = Chunks.encodeBatch(header, payload, written.length());
     output.write(stored, 0, stored.length);

@@ -73,12 +73,17 @@ final class DirectoryMonitor {
     renewalNanos = lastAnswerNanos - extendedValidityNanos;
   }
 
-  /** Must precede the creation of the log's first file. Blocks, and retries through any outage. */
-  void readInitialRestoreId() {
+  /**
+   * Must precede the creation of the log's first file. Blocks, and retries through any outage.
+   *
+   * @return the start of the successful call, for {@link #startChecks}
+   */
+  long readInitialRestoreId() {
     while (true) {
       try {
+        long startNanos = environment.getMonotonicNanos();
         initialRestoreId = fileStore.getRestoreId();
-        return;
+        return startNanos;
       } catch (IOException e) {
         recordFailure(e);
         environment.sleep(interval);
@@ -86,7 +91,18 @@ final class DirectoryMonitor {
     }
   }
 
-  void startChecks() {
+  /**
+   * Follows the creation of the first file, which has confirmed the directory. That and the read of
+   * the restore ID at {@code firstCheckNanos} are the two calls of a check, so no sync waits for
+   * one.
+   */
+  void startChecks(long firstCheckNanos) {
+    renewalNanos = firstCheckNanos;
+    lastAnswerNanos = environment.getMonotonicNanos();
+    submitCheck();
+  }
+
+  private void submitCheck() {
     executor.execute(this::runCheck);
   }
 
@@ -139,7 +155,7 @@ final class DirectoryMonitor {
     } catch (IOException e) {
       recordFailure(e);
     }
-    environment.schedule(interval, this::startChecks);
+    environment.schedule(interval, this::submitCheck);
   }
 
   private void recordFailure(IOException cause) {

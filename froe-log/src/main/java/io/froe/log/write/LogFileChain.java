@@ -1,6 +1,7 @@
 package io.froe.log.write;
 
 import com.google.common.collect.ImmutableList;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.froe.log.LogFileNames;
 import io.froe.log.LogSettings;
 import io.froe.log.format.BatchHeader;
@@ -9,6 +10,7 @@ import io.froe.log.format.FileLink;
 import io.froe.log.format.FilePrefix;
 import io.froe.log.format.LogFile;
 import io.froe.log.format.RecordBatch;
+import io.froe.runtime.Cancellable;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.LogStore;
@@ -56,6 +58,15 @@ final class LogFileChain {
   /** Each check may list the DataNodes, and a cluster of two racks never stops checking. */
   private static final long RACK_CHECK_INTERVAL_NANOS = Duration.ofSeconds(30).toNanos();
 
+  /**
+   * A lost rack takes a replica from a third of all logs at once. Their new files would delay the
+   * NameNode calls of the rack's recoveries, so they wait for these, and spread over a period. Its
+   * end is well before the coordinator fences an open segment that lacks a replica.
+   */
+  private static final long MIN_DEFERRAL_NANOS = Duration.ofSeconds(3).toNanos();
+
+  private static final long DEFERRAL_PERIOD_NANOS = Duration.ofSeconds(7).toNanos();
+
   private static final long NODE_CHECK_NANOS = SyncTimeout.NODE_CHECK_INTERVAL.toNanos();
 
   /** One write and sync of batches to one file. */
@@ -90,6 +101,8 @@ final class LogFileChain {
   private @Nullable Sync abandonedSync;
   private FileLink lastSynced = FileLink.NO_PREDECESSOR;
   private long currentFileNumber;
+  // Like the number, they stay after a failure of the current file.
+  private Set<String> currentNodes = Set.of();
   private long syncedPosition;
   private long nextOrdinal;
   // The last sync that was found to wait for an unresponsive node.
@@ -98,6 +111,8 @@ final class LogFileChain {
   // Set until a standby file has been checked against a change of `unhealthyNodes`.
   private boolean mayReplaceStandby;
   private boolean isReplacingStandby;
+  // The timer of a replacement that has not started. It implies `isReplacingStandby`.
+  private @Nullable Cancellable deferredReplacement;
   private long nextRackCheckNanos;
   // The pipelined sync whose batches a task is still writing.
   private long unwrittenOrdinal = -1;
@@ -131,7 +146,7 @@ final class LogFileChain {
   void openFirstFile() throws FileNotFoundException {
     LogFile file = supplier.createFile(Set.of());
     synchronized (lock) {
-      switchToFile(file);
+      switchToFile(file, /* followsLostNode= */ false);
     }
   }
 
@@ -179,6 +194,9 @@ final class LogFileChain {
   /** Returns false while only the end of an outstanding sync can let another one start. */
   boolean acceptsSync(AppendQueue queue, boolean isRollRequested) {
     abandonSlowSync();
+    if (deferredReplacement != null && (isRollRequested || isStandbyUrgent())) {
+      startDeferredReplacement();
+    }
     Sync last = outstandingSyncs.peekLast();
     return finishedSyncs.isEmpty()
         && (last == null
@@ -197,17 +215,18 @@ final class LogFileChain {
   boolean startSync(AppendQueue queue, boolean isRollRequested) {
     // A switch can become due at any instant, because the loss of a replica takes no lock.
     if (standby != null && outstandingSyncs.isEmpty() && isSwitchDue(isRollRequested)) {
-      if (current != null) {
+      LogFile previous = current;
+      if (previous != null) {
         environment.reachProbe("wal.roll");
-        supplier.retireFile(current, /* isIntact= */ true);
+        supplier.retireFile(previous, /* isIntact= */ true);
       }
-      switchToFile(standby);
+      switchToFile(standby, previous != null && hasLostNode(previous));
     }
     LogFile file = current;
     if (file == null) {
       return false;
     }
-    if (standby != null && supplier.isInferior(standby)) {
+    if (standby != null && supplier.isInferior(standby) && !tryDeferReplacement()) {
       replaceStandby(file);
     }
     if (standbyCheck != null && standbyCheck.hasSucceeded() && outstandingSyncs.isEmpty()) {
@@ -269,6 +288,7 @@ final class LogFileChain {
   void closeFiles() {
     isClosed = true;
     supplier.stopRetries();
+    cancelDeferral();
     if (!outstandingSyncs.isEmpty()) {
       abandonOutstandingSyncs();
     } else if (current != null) {
@@ -321,11 +341,63 @@ final class LogFileChain {
 
   /** Keeps it until its replacement exists, because the NameNode may have failed with its node. */
   private void replaceStandby(LogFile currentFile) {
-    if (!isReplacingStandby) {
+    if (cancelDeferral() || !isReplacingStandby) {
       environment.reachProbe("wal.replace-inferior-standby");
       isReplacingStandby = true;
       standbyExecutor.execute(() -> createStandby(currentFile.getOutput().getPipelineNodes()));
     }
+  }
+
+  /** Returns whether the current file is about to need a successor, or has no replica to spare. */
+  private boolean isStandbyUrgent() {
+    Sync sync = outstandingSyncs.peekFirst();
+    return current == null
+        || !LogFileSupplier.toleratesRackLoss(current)
+        || countUnhealthyNodes(current) > 0
+        || isFull(current)
+        || backlogDetector.isSwitchDue()
+        || (sync != null && isOverdue(sync, environment.getMonotonicNanos()));
+  }
+
+  /** Returns whether a new standby file is ordered, or will be. */
+  private boolean tryDeferReplacement() {
+    if (!isReplacingStandby && !isStandbyUrgent()) {
+      environment.reachProbe("wal.defer-standby");
+      isReplacingStandby = true;
+      long delayNanos =
+          MIN_DEFERRAL_NANOS + Math.floorMod(environment.nextRandomLong(), DEFERRAL_PERIOD_NANOS);
+      deferredReplacement =
+          environment.schedule(
+              Duration.ofNanos(delayNanos),
+              () -> {
+                synchronized (lock) {
+                  startDeferredReplacement();
+                }
+              });
+    }
+    return isReplacingStandby;
+  }
+
+  private void startDeferredReplacement() {
+    if (cancelDeferral()) {
+      Set<String> avoidedNodes = currentNodes;
+      standbyExecutor.execute(() -> createStandby(avoidedNodes));
+    }
+  }
+
+  /** Returns whether a replacement was deferred. */
+  @CanIgnoreReturnValue
+  private boolean cancelDeferral() {
+    Cancellable timer = deferredReplacement;
+    deferredReplacement = null;
+    if (timer != null) {
+      timer.cancel();
+    }
+    return timer != null;
+  }
+
+  private boolean hasLostNode(LogFile file) {
+    return supplier.isInferior(file) || countUnhealthyNodes(file) > 0;
   }
 
   /** Tries once for each change, because the file store may have no better nodes. */
@@ -335,7 +407,7 @@ final class LogFileChain {
       return;
     }
     mayReplaceStandby = false;
-    if (countUnhealthyNodes(file) > 0) {
+    if (countUnhealthyNodes(file) > 0 && !tryDeferReplacement()) {
       environment.reachProbe("wal.replace-unhealthy-standby");
       standby = null;
       supplier.retireFile(file, /* isIntact= */ true);
@@ -487,11 +559,15 @@ final class LogFileChain {
     outstandingSyncs.clear();
   }
 
+  private boolean isOverdue(Sync sync, long nowNanos) {
+    return nowNanos - sync.deadlineNanos() >= 0 || sync.ordinal() == blockedOrdinal;
+  }
+
   private void abandonSlowSync() {
     Sync sync = outstandingSyncs.peekFirst();
     long nowNanos = environment.getMonotonicNanos();
     if (sync == null
-        || (nowNanos - sync.deadlineNanos() < 0 && sync.ordinal() != blockedOrdinal)
+        || !isOverdue(sync, nowNanos)
         || standby == null
         || !supplier.canAbandonSync()
         || !verifyStandby(sync.file(), standby)) {
@@ -545,8 +621,9 @@ final class LogFileChain {
     onChange.run();
   }
 
-  private void switchToFile(LogFile file) {
+  private void switchToFile(LogFile file, boolean followsLostNode) {
     current = file;
+    currentNodes = file.getOutput().getPipelineNodes();
     standby = null;
     backlogDetector.recordSwitch();
     nextRackCheckNanos = environment.getMonotonicNanos();
@@ -555,8 +632,8 @@ final class LogFileChain {
     if (fileNumbersByStartPosition.size() > MAX_INDEXED_FILE_COUNT) {
       fileNumbersByStartPosition.pollFirstEntry();
     }
-    if (!isReplacingStandby) {
-      Set<String> avoidedNodes = file.getOutput().getPipelineNodes();
+    if (!isReplacingStandby && !(followsLostNode && tryDeferReplacement())) {
+      Set<String> avoidedNodes = currentNodes;
       standbyExecutor.execute(() -> createStandby(avoidedNodes));
     }
   }

@@ -32,8 +32,8 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +51,12 @@ final class LogFileSupplier {
   private static final int MAX_ABANDONED_SYNC_COUNT = 8;
 
   private static final int MAX_FAILED_PIPELINE_COUNT = 12;
+
+  /** The NameNode calls within the first sync of an HDFS file, which cannot be timed apart. */
+  private static final int HDFS_HEADER_CALL_COUNT = 3;
+
+  /** A longer call has waited for an outage, and says nothing about the next. */
+  private static final Duration MAX_NAMENODE_LATENCY = Duration.ofSeconds(2);
 
   private static final int CLOSE_THREAD_COUNT = 4;
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(10);
@@ -114,6 +120,13 @@ final class LogFileSupplier {
   boolean isInferior(LogFile file, LogFile other) {
     return !isInferior(other)
         && (isInferior(file) || getLayout(other).isBetterThan(getLayout(file)));
+  }
+
+  /** Returns whether {@code file} has all its replicas, and would sync without any one rack. */
+  static boolean toleratesRackLoss(LogFile file) {
+    return file.getOutput() instanceof PipelinedFile segment
+        && !segment.isDegraded()
+        && segment.getLayout().toleratesAnyRackLoss();
   }
 
   /** Returns whether the loss of one rack would break both files, or leave one replica. */
@@ -181,19 +194,22 @@ final class LogFileSupplier {
       }
       try {
         environment.reachProbe("wal.create-file");
+        AtomicBoolean isInitializing = new AtomicBoolean(true);
         LogFile file =
             new LogFile(
                 path,
                 nextFileNumber,
                 syncRecorder.observeFile(
                     LogOutputs.createOutput(
-                        environment, fileStore, settings, path, maxFileLength, avoidedNodes)));
+                        environment, fileStore, settings, path, maxFileLength, avoidedNodes),
+                    isInitializing::get));
         nextFileNumber++;
-        if (syncHeader(file)) {
+        boolean isUsable = initializeFile(file);
+        isInitializing.set(false);
+        if (isUsable) {
           confirmDirectory(file);
           return file;
         }
-        confirmAbandonedFile(path);
         failedPipelines.add(file.getOutput().getPipelineNodes());
         avoidedNodes = findSuspects(failedPipelines);
         headerSyncTimeout.recordAbandonedFile();
@@ -257,7 +273,18 @@ final class LogFileSupplier {
 
   /** Returns whether an unused file still syncs on three replicas, or else retires it. Blocks. */
   boolean checkFile(LogFile file) {
-    return syncHeader(file);
+    HeaderSync sync = startHeaderSync(file);
+    try {
+      if (awaitHeaderSync(sync)) {
+        return true;
+      }
+      logOverdueFile(file);
+    } catch (IOException e) {
+      logger.warn("Abandoning logFile={}: {}", file.getPath(), e.toString());
+    }
+    environment.reachProbe("wal.abandon-unused-file");
+    retireFileAfterSync(file, sync.getResult());
+    return false;
   }
 
   /** Closes {@code file}, on which nothing is outstanding, in the background. */
@@ -276,67 +303,105 @@ final class LogFileSupplier {
 
   /** Closes {@code file} in the background, once its outstanding {@code sync} has ended. */
   void retireFileAfterSync(LogFile file, CompletableFuture<?> sync) {
-    abandonedSyncCount.incrementAndGet();
-    retireFile(
-        file,
-        sync.handle(
-            (unused, failure) -> {
-              abandonedSyncCount.decrementAndGet();
-              return failure == null;
-            }));
+    retireFile(file, countAbandonedSync(sync));
   }
 
-  /** Writes the header if it is missing, and syncs. A file that fails or is slow is retired. */
-  private boolean syncHeader(LogFile file) {
-    long submitNanos = environment.getMonotonicNanos();
-    CompletableFuture<@Nullable Void> sync =
-        Environment.submitTask(
-            syncExecutor,
-            () -> {
-              if (file.getWrittenPrefix().length() == 0) {
-                file.writeFileHeader(settings);
-              }
-              long startNanos = environment.getMonotonicNanos();
-              file.syncBatches();
-              overloadDetector.recordSync(
-                  file.getNumber(),
-                  environment.getMonotonicNanos() - startNanos,
-                  /* byteCount= */ 0);
-              return null;
-            });
+  /** Completes with whether {@code sync} has succeeded. */
+  private CompletableFuture<Boolean> countAbandonedSync(CompletableFuture<?> sync) {
+    abandonedSyncCount.incrementAndGet();
+    return sync.handle(
+        (unused, failure) -> {
+          abandonedSyncCount.decrementAndGet();
+          return failure == null;
+        });
+  }
+
+  /**
+   * Returns whether a new file is usable. Otherwise it is retired, and its number is known to
+   * exist.
+   */
+  private boolean initializeFile(LogFile file) throws FileNotFoundException {
+    HeaderSync sync = startHeaderSync(file);
+    boolean isConfirmed = false;
     try {
-      awaitHeaderSync(
-          file,
-          sync,
-          Comparators.max(headerSyncTimeout.getTimeout(), overloadDetector.getMinTimeout()));
-      if (sync.isDone() || !canAbandonSync()) {
-        environment.await(sync);
-        headerSyncTimeout.recordSuccess(
-            Duration.ofNanos(environment.getMonotonicNanos() - submitNanos));
+      if (awaitHeaderSync(sync)) {
         return true;
       }
-      logger.warn(
-          "Abandoning logFile={}: its header sync on nodes={} is overdue",
-          file.getPath(),
-          file.getOutput().getPipelineNodes());
+      // The next file must wait for this call anyway, and a late header is ready sooner than it.
+      long startNanos = environment.getMonotonicNanos();
+      isConfirmed = tryConfirmFile(file.getPath());
+      if (isConfirmed && awaitLateHeaderSync(file, sync, startNanos)) {
+        environment.reachProbe("wal.use-late-file");
+        return true;
+      }
+      logOverdueFile(file);
     } catch (IOException e) {
       logger.warn("Abandoning logFile={}: {}", file.getPath(), e.toString());
     }
     environment.reachProbe("wal.abandon-unused-file");
-    retireFileAfterSync(file, sync);
+    if (file.isPipelined() && sync.tryCancelPublication()) {
+      // Nothing names its replicas, so it needs neither a close nor a copy.
+      countAbandonedSync(sync.getResult()).thenRunAsync(file.getOutput()::abort, closeExecutor);
+    } else {
+      retireFileAfterSync(file, sync.getResult());
+    }
+    if (!isConfirmed) {
+      confirmAbandonedFile(file.getPath());
+    }
     return false;
   }
 
-  /** With a doubled timeout it ignores unresponsive nodes, which may be the only ones. */
-  private void awaitHeaderSync(LogFile file, CompletableFuture<?> sync, Duration timeout)
+  private boolean tryConfirmFile(String path) {
+    try {
+      return fileStore.confirmDurable(path);
+    } catch (IOException e) {
+      logger.warn("Cannot confirm logFile={}; retrying: {}", path, e.toString());
+      return false;
+    }
+  }
+
+  private HeaderSync startHeaderSync(LogFile file) {
+    return new HeaderSync(environment, settings, syncExecutor, overloadDetector, file);
+  }
+
+  /** Returns false if {@code sync} is overdue. */
+  private boolean awaitHeaderSync(HeaderSync sync) throws IOException {
+    Duration timeout =
+        Comparators.max(headerSyncTimeout.getTimeout(), overloadDetector.getMinTimeout());
+    // With a doubled timeout, the unresponsive nodes may be the only ones.
+    sync.awaitEnd(
+        timeout, /* endsAtUnresponsiveNode= */ timeout.equals(headerSyncTimeout.getBaseTimeout()));
+    if (!sync.getResult().isDone() && canAbandonSync()) {
+      return false;
+    }
+    environment.await(sync.getResult());
+    headerSyncTimeout.recordSuccess(sync.getReplicaDuration());
+    return true;
+  }
+
+  /** {@code callStartNanos} is the start of a NameNode call that has just returned. */
+  private boolean awaitLateHeaderSync(LogFile file, HeaderSync sync, long callStartNanos)
       throws IOException {
-    CompletableFuture<?> end = CompletableFuture.anyOf(sync, environment.createDelay(timeout));
-    do {
-      environment.await(
-          CompletableFuture.anyOf(end, environment.createDelay(SyncTimeout.NODE_CHECK_INTERVAL)));
-    } while (!end.isDone()
-        && !(timeout.equals(headerSyncTimeout.getBaseTimeout())
-            && file.getOutput().hasUnresponsiveNode()));
+    Duration callDuration = Duration.ofNanos(environment.getMonotonicNanos() - callStartNanos);
+    if (!file.isPipelined()) {
+      sync.awaitEnd(
+          Comparators.min(callDuration, MAX_NAMENODE_LATENCY).multipliedBy(HDFS_HEADER_CALL_COUNT),
+          /* endsAtUnresponsiveNode= */ true);
+    } else if (sync.isWaitingForNameNode()) {
+      sync.awaitEnd(headerSyncTimeout.getBaseTimeout(), /* endsAtUnresponsiveNode= */ false);
+    }
+    if (!sync.getResult().isDone()) {
+      return false;
+    }
+    environment.await(sync.getResult());
+    return true;
+  }
+
+  private static void logOverdueFile(LogFile file) {
+    logger.warn(
+        "Abandoning logFile={}: its header sync on nodes={} is overdue",
+        file.getPath(),
+        file.getOutput().getPipelineNodes());
   }
 
   /**

@@ -108,14 +108,14 @@ public final class LogWriter implements AutoCloseable {
       Consumer<Exception> onFenced)
       throws IOException {
     LogWriter writer = new LogWriter(environment, fileStore, settings, directory, onFenced);
-    writer.directoryMonitor.readInitialRestoreId();
+    long firstCheckNanos = writer.directoryMonitor.readInitialRestoreId();
     writer.files.openFirstFile();
     synchronized (writer.lock) {
       writer.idleTimer =
           environment.scheduleRepeatedly(
               settings.get(LogSettings.IDLE_SYNC_INTERVAL), writer::checkIdleFiles);
     }
-    writer.directoryMonitor.startChecks();
+    writer.directoryMonitor.startChecks(firstCheckNanos);
     return writer;
   }
 

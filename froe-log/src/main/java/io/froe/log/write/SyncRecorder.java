@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,8 +54,13 @@ public final class SyncRecorder {
 
   /** Returns a file that forwards to {@code file}, and records its syncs. */
   public WritableFile observeFile(WritableFile file) {
+    return observeFile(file, () -> false);
+  }
+
+  /** While {@code mayAwaitNameNode} holds, the duration of an HDFS file's sync is no evidence. */
+  WritableFile observeFile(WritableFile file, BooleanSupplier mayAwaitNameNode) {
     if (!(file instanceof PipelinedFile segment)) {
-      return new ObservedFile(file);
+      return new ObservedFile(file, mayAwaitNameNode);
     }
     collectSegmentSyncs();
     segments.add(segment);
@@ -119,7 +125,9 @@ public final class SyncRecorder {
     long elapsedNanos = environment.getMonotonicNanos() - sync.countedUntilNanos;
     if (elapsedNanos >= 0) {
       sync.countedUntilNanos += elapsedNanos;
-      addSyncs(sync.file.getPipelineNodes(), completedCount, elapsedNanos);
+      if (!sync.mayAwaitNameNode.getAsBoolean()) {
+        addSyncs(sync.file.getPipelineNodes(), completedCount, elapsedNanos);
+      }
     }
   }
 
@@ -137,9 +145,12 @@ public final class SyncRecorder {
   private static final class ObservedSync {
     final WritableFile file;
     final long byteCount;
+    final BooleanSupplier mayAwaitNameNode;
     long countedUntilNanos;
 
-    ObservedSync(WritableFile file, long byteCount, long startNanos) {
+    ObservedSync(
+        WritableFile file, long byteCount, BooleanSupplier mayAwaitNameNode, long startNanos) {
+      this.mayAwaitNameNode = mayAwaitNameNode;
       this.file = file;
       this.byteCount = byteCount;
       countedUntilNanos = startNanos;
@@ -147,11 +158,13 @@ public final class SyncRecorder {
   }
 
   private final class ObservedFile extends ForwardingWritableFile {
+    private final BooleanSupplier mayAwaitNameNode;
     private long unsyncedBytes;
     private boolean hasSynced;
 
-    ObservedFile(WritableFile file) {
+    ObservedFile(WritableFile file, BooleanSupplier mayAwaitNameNode) {
       super(file);
+      this.mayAwaitNameNode = mayAwaitNameNode;
     }
 
     @Override
@@ -177,6 +190,7 @@ public final class SyncRecorder {
           new ObservedSync(
               delegate,
               unsyncedBytes,
+              mayAwaitNameNode,
               environment.getMonotonicNanos() + (hasSynced ? 0 : SETUP_NANOS));
       addSync(sync);
       unsyncedBytes = 0;

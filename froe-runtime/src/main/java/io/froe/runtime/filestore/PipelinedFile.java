@@ -21,6 +21,15 @@ public interface PipelinedFile extends WritableFile {
    */
   void startSync(SyncListener listener) throws IOException;
 
+  /** Does the part of {@link #sync} that needs no NameNode. Blocks. */
+  void syncReplicas() throws IOException;
+
+  /**
+   * Does the rest of the first {@link #sync}, after {@link #syncReplicas}: it names the replicas to
+   * the NameNode, through which a sealer finds them. Later calls do nothing. Blocks.
+   */
+  void publishReplicas() throws IOException;
+
   /** Returns whether the file has left a replica behind, and so tolerates fewer further losses. */
   boolean isDegraded();
 

@@ -62,7 +62,9 @@ public record PlacementPreference(Set<String> avoidedNodes, boolean prefersLocal
             .thenComparingLong(
                 node -> countInSameRack(selected, node) * avoidedRacks.count(node.rack))
             .thenComparing(this::isAvoided)
-            .thenComparingInt(node -> prefersLocal ? node.distance : -node.distance);
+            .thenComparingInt(node -> prefersLocal ? node.distance : -node.distance)
+            // With eight racks or more, no rack has a replica of both files.
+            .thenComparing(node -> !hasSuspects && avoidedRacks.contains(node.rack));
     while (selected.size() < maxCount && !remaining.isEmpty()) {
       Candidate<T> best = Collections.min(remaining, order);
       remaining.remove(best);

@@ -70,9 +70,6 @@ final class SlowNameNodeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/slow-namenode-fences-server.md",
-      withExceptions = AssertionError.class)
   void abandonsNoLogFileOfHealthyDataNodes() throws IOException {
     CompletableFuture<Void> write = failBothLogFiles();
     long earlierCount = simulation.getProbeCount("wal.abandon-unused-file");

@@ -1,0 +1,101 @@
+package io.froe.log.write;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.froe.log.LogFixture;
+import io.froe.log.LogKind;
+import io.froe.log.LogSettings;
+import io.froe.simulation.Breakpoint;
+import io.froe.simulation.FileOperation;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** A log whose NameNode is slow, and whose DataNodes are not. All times are virtual. */
+final class NameNodeLatencyTest {
+  private static final Duration LATENCY = ofMillis(500);
+  private static final Set<FileOperation> DATANODE_OPERATIONS =
+      EnumSet.of(FileOperation.SYNC, FileOperation.CLOSE, FileOperation.SEGMENT_REQUEST);
+
+  @Test
+  void abandonsNoSegmentWhoseDescriptorIsLate() throws IOException {
+    try (LogFixture log = new LogFixture(LogKind.THREE_OF_FOUR, 1)) {
+      log.startWriter();
+      delayNameNodeCalls(log, ofSeconds(2));
+
+      for (int index = 0; index < 3; index++) {
+        log.simulation.await(log.writer.roll());
+      }
+
+      assertThat(log.writer.getCurrentFileNumber()).isEqualTo(4);
+    }
+  }
+
+  /** The first sync of an HDFS file makes three NameNode calls. */
+  @Test
+  void usesALateHdfsFileAndBlamesNoPipeline() throws IOException {
+    try (LogFixture log = new LogFixture(LogKind.HDFS_FILES, 1)) {
+      log.startWriter();
+      delayNameNodeCalls(log, LATENCY);
+      Breakpoint header = log.hdfs.addBreakpoint(FileOperation.SYNC, LogFixture.getPath(3));
+      log.simulation.await(log.writer.roll());
+      log.simulation.runUntil(header::isReached, ofSeconds(5));
+      log.simulation.schedule(LATENCY.multipliedBy(3), header::resume);
+
+      log.simulation.await(log.writer.roll());
+
+      assertThat(log.writer.getCurrentFileNumber()).isEqualTo(3);
+      assertThat(log.writer.getSyncRecorder().takeEvidence())
+          .allMatch(pipeline -> pipeline.getSyncs().getTotalMicros() < 50_000);
+    }
+  }
+
+  @Test
+  void publishesNoAbandonedSegment() throws IOException {
+    try (LogFixture log = new LogFixture(LogKind.THREE_OF_FOUR, 1)) {
+      log.startWriter();
+      Breakpoint header = log.hdfs.addBreakpoint(FileOperation.SYNC, LogFixture.getPath(3));
+      log.simulation.schedule(ofSeconds(2), header::resume);
+
+      log.simulation.await(log.writer.roll());
+      log.simulation.runFor(ofSeconds(10));
+      log.simulation.await(log.writer.roll());
+      log.writeRecords(1, 100);
+
+      assertThat(log.writer.getCurrentFileNumber()).isEqualTo(4);
+      assertThat(log.directStore.isSegment(LogFixture.getPath(3))).isFalse();
+      log.assertRecovered(log.crashAndSeal());
+    }
+  }
+
+  @Test
+  void delaysNoWriteAndNoReadLeaseFromTheStartOfTheLog() throws IOException {
+    try (LogFixture log = new LogFixture(LogKind.THREE_OF_FOUR, 1)) {
+      log.setValue(LogSettings.FILE_SIZE, "4KB");
+      delayNameNodeCalls(log, LATENCY);
+      log.startWriter();
+
+      // Several times the initial validity of a directory check.
+      while (log.simulation.getNowNanos() < ofSeconds(90).toNanos()) {
+        assertThat(log.measureWrite()).isLessThan(ofMillis(50));
+        assertThat(log.writer.hasReadLease()).isTrue();
+        log.simulation.runFor(ofMillis(300));
+      }
+      assertThat(log.writer.getCurrentFileNumber()).isGreaterThan(5);
+    }
+  }
+
+  private static void delayNameNodeCalls(LogFixture log, Duration delay) {
+    log.hdfs.addFaultInjector(
+        (process, operation, path) -> {
+          if (process.equals(log.writerProcess) && !DATANODE_OPERATIONS.contains(operation)) {
+            process.sleep(delay);
+          }
+          return null;
+        });
+  }
+}
