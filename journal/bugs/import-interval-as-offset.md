@@ -6,8 +6,8 @@
 
 **Cause.** The default formats accept an offset down to -18:00 after any time.
 
-**Fix.** Without a pattern, the suffix is refused if no region uses that offset. It is also refused if both ends have the form `HH:mm` without a `T`, and it contradicts `--time-zone` or, without that option, is later than the time.
+**Fix.** Without a pattern, the suffix is refused if no region uses that offset. It is also refused if both ends have the form `HH:mm` without a `T`, and `--time-zone` does not confirm the offset. The first fix accepted an end before the start without that option, so a file with only overnight intervals, such as `22:00-06:00`, was still misread.
 
 **Test.** `SampleImportTest.refusesAnIntervalThatResemblesAnOffset`, and `readsANegativeOffset` for the forms that must remain.
 
-**Cost.** `2025-03-01 02:00-05:00` now needs `--time-zone` or a pattern. A file with only overnight intervals, such as `22:00-06:00`, and no `--time-zone` still reads as offsets.
+**Cost.** `2025-03-01 02:00-05:00` now needs `--time-zone` or a pattern. So does `06:00-01:00`, which the test of accepted forms had without an option.

@@ -217,10 +217,7 @@ final class TimestampParser {
     if (times.group(1).length() > "00:00".length()) {
       return false;
     }
-    return options.zone != null
-        ? !options.zone.getRules().isValidOffset(localTime, offset)
-        : offset.getTotalSeconds() == 0
-            || -offset.getTotalSeconds() > localTime.toLocalTime().toSecondOfDay();
+    return options.zone == null || !options.zone.getRules().isValidOffset(localTime, offset);
   }
 
   private ResolvedTime resolveTime(String text, TemporalAccessor fields) {
