@@ -36,6 +36,12 @@ public final class EditReader {
   /** A read of one cell unpacks its whole edit, which must cost no more than a data block. */
   private static final int MAX_UNPACKED_BYTES = 16 << 10;
 
+  /**
+   * Bounds the copies of a sample's row key, as a multiple of its edit. Replays and files hold
+   * those copies, but the memtable size that starts a flush does not count them.
+   */
+  private static final int MAX_SAMPLE_KEY_EXPANSION = 4;
+
   private static final EntryType[] TYPES_BY_CODE = indexTypesByCode();
 
   private byte[] buffer = {};
@@ -388,6 +394,7 @@ public final class EditReader {
   public boolean peekSample(Sample sample) {
     int start = position;
     sample.reset(buffer, rowOffset, rowLength, epoch, counter);
+    long freeKeyBytes = (long) MAX_SAMPLE_KEY_EXPANSION * (rowLength + end - start);
     boolean isSample = true;
     while (isSample && hasNextEntry()) {
       int typeByte = buffer[position++];
@@ -402,9 +409,10 @@ public final class EditReader {
               && sample.tryAddCell(
                   familyId, qualifierOffset, qualifierLength, timestamp, position, valueLength);
       position += valueLength;
+      freeKeyBytes -= rowLength;
     }
     position = start;
-    return isSample && sample.hasSmallValues();
+    return isSample && freeKeyBytes >= 0 && sample.hasSmallValues();
   }
 
   /** Moves past the next put and returns true, unless {@code selection} needs it. */

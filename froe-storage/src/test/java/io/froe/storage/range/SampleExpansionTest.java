@@ -22,9 +22,6 @@ class SampleExpansionTest extends RangeTestBase {
   private static final int COLUMN_COUNT = 256;
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/samples-expand-in-recovery.md",
-      withExceptions = AssertionError.class)
   void sizeThatStartsAFlushBoundsTheReplay() throws Exception {
     Range range = createRangeWithSamples(40);
     long countedBytes = range.getStatistics().memoryBytes();
