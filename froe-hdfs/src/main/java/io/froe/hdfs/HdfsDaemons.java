@@ -32,6 +32,7 @@ import io.froe.hdfs.journalnode.JournalNodeClient;
 import io.froe.hdfs.journalnode.JournalServer;
 import io.froe.hdfs.journalnode.WriterNote;
 import io.froe.hdfs.journalnode.WriterReporter;
+import io.froe.hdfs.namenode.CallPriorities;
 import io.froe.hdfs.namenode.CorrelatedFailureMonitor;
 import io.froe.hdfs.namenode.CorruptReplicaRemover;
 import io.froe.hdfs.namenode.DeclaredNodeFilter;
@@ -142,6 +143,7 @@ public final class HdfsDaemons {
     setDefault("dfs.namenode.http-address", formatAddress(RuntimeSettings.HTTP_PORT_OFFSET));
     setDefault("dfs.namenode.datanode.registration.ip-hostname-check", "false");
     setDefault("dfs.block.replicator.classname", RackPlacementPolicy.class.getName());
+    CallPriorities.getDefaults(settings.get(RuntimeSettings.NODE_PORT)).forEach(this::setDefault);
     StockDaemonDetector.markNameNode(configuration);
     // A format fails instead of erasing a directory or a journal that holds data.
     configuration.set("dfs.reformat.disabled", "true");

@@ -81,12 +81,8 @@ final class HdfsWritableFile implements WritableFile {
   public void sync() throws IOException {
     checkUsable();
     try {
-      stream.hsync();
-      // A block that has just been filled is synced by its end, and has no pipeline any more.
-      checkPipeline(/* isRequired= */ length % blockSize != 0);
-      boolean isLogFile = maxLength < blockSize;
-      if (isLogFile && syncedLength == 0 && length > 0) {
-        stockDaemonDetector.checkPipeline(getLastPipeline());
+      syncReplicas();
+      if (isFirstLogSync()) {
         LogPipelines.storePipeline(client, getInodePath(), getLastPipeline());
       }
       syncedLength = length;
@@ -100,11 +96,18 @@ final class HdfsWritableFile implements WritableFile {
   public void close() throws IOException {
     try {
       checkUsable();
-      if (syncedLength < length) {
-        sync();
+      boolean isDurable =
+          FinalWrite.runWrite(
+              () -> {
+                // Only the sealer of an open file needs the length and the pipeline of a sync.
+                if (syncedLength < length) {
+                  syncReplicas();
+                }
+                stream.close();
+              });
+      if (!isDurable) {
+        confirmClosed();
       }
-      stream.close();
-      confirmClosed();
     } catch (IOException e) {
       abort();
       throw e;
@@ -143,6 +146,23 @@ final class HdfsWritableFile implements WritableFile {
     return List.of(pipeline);
   }
 
+  long getFileId() {
+    return stream.getFileId();
+  }
+
+  private void syncReplicas() throws IOException {
+    stream.hsync();
+    // A block that has just been filled is synced by its end, and has no pipeline any more.
+    checkPipeline(/* isRequired= */ length % blockSize != 0);
+    if (isFirstLogSync()) {
+      stockDaemonDetector.checkPipeline(getLastPipeline());
+    }
+  }
+
+  private boolean isFirstLogSync() {
+    return maxLength < blockSize && syncedLength == 0 && length > 0;
+  }
+
   /**
    * The NameNode answers a retried close before it has synced the edit. After a failover the file
    * could be open again, and HDFS would never restore its replicas. The first call here returns
@@ -158,7 +178,7 @@ final class HdfsWritableFile implements WritableFile {
 
   /** Returns a name of the file that survives a rename of its directory. */
   private String getInodePath() {
-    return "/.reserved/.inodes/" + stream.getFileId();
+    return "/.reserved/.inodes/" + getFileId();
   }
 
   private void checkUsable() throws IOException {

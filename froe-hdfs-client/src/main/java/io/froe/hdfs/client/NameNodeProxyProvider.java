@@ -15,6 +15,7 @@ import org.apache.hadoop.hdfs.protocol.ClientProtocol;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.server.namenode.ha.ConfiguredFailoverProxyProvider;
 import org.apache.hadoop.hdfs.server.namenode.ha.HAProxyFactory;
+import org.apache.hadoop.ipc.CallerContext;
 import org.apache.hadoop.ipc.Client;
 import org.apache.hadoop.ipc.RemoteException;
 import org.apache.hadoop.net.NetUtils;
@@ -31,16 +32,29 @@ import org.jspecify.annotations.Nullable;
  *       existed.
  * </ul>
  *
- * <p>Thread-safe.
+ * <p>It marks {@link BackgroundCalls}, and reports to a {@link FinalWrite}. Thread-safe.
  */
 public final class NameNodeProxyProvider<T> extends ConfiguredFailoverProxyProvider<T> {
   private static final Method ADD_BLOCK_METHOD = findMethod("addBlock");
+  private static final Method FSYNC_METHOD = findMethod("fsync");
+  private static final Method COMPLETE_METHOD = findMethod("complete");
+  private static final Method RENAME_METHOD = findMethod("rename2");
   private static final ImmutableSet<Method> PIPELINE_RECOVERY_METHODS =
       ImmutableSet.of(findMethod("updateBlockForPipeline"), findMethod("getAdditionalDatanode"));
 
+  /** Background calls can queue for seconds, and their retries would only lengthen that queue. */
+  private static final int MAX_BACKGROUND_TIMEOUT_FACTOR = 8;
+
   private static final class NameNodeCallHandler extends ProbingCallHandler {
-    NameNodeCallHandler(Object target, String address, Duration callTimeout) {
-      super(target, address, callTimeout);
+    private final boolean isBackground;
+
+    NameNodeCallHandler(Object target, String address, Duration callTimeout, boolean isBackground) {
+      super(
+          target,
+          address,
+          callTimeout,
+          callTimeout.multipliedBy(isBackground ? MAX_BACKGROUND_TIMEOUT_FACTOR : 1));
+      this.isBackground = isBackground;
     }
 
     @Override
@@ -52,7 +66,30 @@ public final class NameNodeProxyProvider<T> extends ConfiguredFailoverProxyProvi
         throw new InterruptedIOException(
             "pipeline recovery is disabled: method=" + method.getName());
       }
-      Object result = super.invoke(proxy, method, arguments);
+      FinalWrite write = FinalWrite.getCurrent();
+      if (write != null && method.equals(FSYNC_METHOD)) {
+        // It would log the block's length, as the close that follows does.
+        releaseCallId();
+        return null;
+      }
+      Object result;
+      CallerContext previousContext = CallerContext.getCurrent();
+      try {
+        CallerContext.setCurrent(isBackground ? BackgroundCalls.CONTEXT : previousContext);
+        result = super.invoke(proxy, method, arguments);
+      } catch (Throwable e) {
+        if (write != null) {
+          write.recordFailedAttempt();
+        }
+        throw e;
+      } finally {
+        CallerContext.setCurrent(previousContext);
+      }
+      if (write != null
+          && (method.equals(RENAME_METHOD)
+              || (method.equals(COMPLETE_METHOD) && Boolean.TRUE.equals(result)))) {
+        write.recordSuccess();
+      }
       if (method.equals(ADD_BLOCK_METHOD)
           && result instanceof LocatedBlock block
           && block.getLocations().length < FileStore.REPLICA_COUNT) {
@@ -70,10 +107,13 @@ public final class NameNodeProxyProvider<T> extends ConfiguredFailoverProxyProvi
   /** Moves the calls off a replaced NameNode, which answers some and withholds others. */
   private final Duration callTimeout;
 
+  private final boolean isBackground;
+
   public NameNodeProxyProvider(
       Configuration configuration, URI uri, Class<T> protocol, HAProxyFactory<T> proxyFactory) {
     super(configuration, uri, protocol, proxyFactory);
     callTimeout = Duration.ofMillis(proxies.size() > 1 ? Client.getRpcTimeout(configuration) : 0);
+    isBackground = BackgroundCalls.isEnabled(configuration);
   }
 
   @Override
@@ -84,7 +124,10 @@ public final class NameNodeProxyProvider<T> extends ConfiguredFailoverProxyProvi
           Reflection.newProxy(
               xface,
               new NameNodeCallHandler(
-                  target, NetUtils.getHostPortString(info.getAddress()), callTimeout));
+                  target,
+                  NetUtils.getHostPortString(info.getAddress()),
+                  callTimeout,
+                  isBackground));
     }
     return info;
   }

@@ -123,7 +123,12 @@ final class PlainHdfsStore implements FileStore, Closeable {
     long packetSize = Longs.constrainToRange(Long.highestOneBit(heapShare), 64 << 10, 256 << 10);
     dataClient =
         createClient(
-            configuration, Map.of("dfs.client-write-packet-size", Long.toString(packetSize)));
+            configuration,
+            Map.of(
+                "dfs.client-write-packet-size",
+                Long.toString(packetSize),
+                BackgroundCalls.CONFIGURATION_KEY,
+                "true"));
     dataNodeClient = closer.register(new DataNodeClient(client.getConf(), configuration));
     stockDaemonDetector = new StockDaemonDetector(client, dataNodeClient);
     prober = new DataNodeProber(dataNodeClient, responseTimeout, probeExecutor);
@@ -338,7 +343,11 @@ final class PlainHdfsStore implements FileStore, Closeable {
     // A takeover starts with a rename, which the previous version could not undo.
     stockDaemonDetector.checkNameNode();
     try {
-      client.rename(resolvePath(source), resolvePath(destination), Options.Rename.NONE);
+      if (FinalWrite.runWrite(
+          () ->
+              client.rename(resolvePath(source), resolvePath(destination), Options.Rename.NONE))) {
+        return;
+      }
     } catch (IOException e) {
       throw translateAlreadyExists(e, resolvePath(destination));
     }

@@ -38,13 +38,13 @@ class ProbingCallHandler implements RpcInvocationHandler {
   private volatile long responseExpiryNanos = System.nanoTime();
 
   ProbingCallHandler(Object target, String address) {
-    this(target, address, /* callTimeout= */ Duration.ZERO);
+    this(target, address, /* callTimeout= */ Duration.ZERO, /* maxCallTimeout= */ Duration.ZERO);
   }
 
-  ProbingCallHandler(Object target, String address, Duration callTimeout) {
+  ProbingCallHandler(Object target, String address, Duration callTimeout, Duration maxCallTimeout) {
     this.target = target;
     this.address = address;
-    guard = new SilentHostGuard(address, callTimeout);
+    guard = new SilentHostGuard(address, callTimeout, maxCallTimeout);
   }
 
   @Override
@@ -96,9 +96,13 @@ class ProbingCallHandler implements RpcInvocationHandler {
     }
   }
 
-  private ConnectException abandonCall(String reason) {
-    // Only a sent call consumes the thread's call id, and the retry requires it to be unset.
+  /** Only a sent call consumes the thread's call id, and the next one requires it to be unset. */
+  static void releaseCallId() {
     Client.setCallIdAndRetryCountUnprotected(null, 0, null);
+  }
+
+  private ConnectException abandonCall(String reason) {
+    releaseCallId();
     return new ConnectException("address=" + address + " " + reason);
   }
 

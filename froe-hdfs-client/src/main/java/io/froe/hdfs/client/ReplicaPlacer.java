@@ -1,8 +1,8 @@
 package io.froe.hdfs.client;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.base.Ticker;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileStore;
@@ -18,30 +18,20 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
-import org.apache.hadoop.hdfs.protocol.HdfsConstants.DatanodeReportType;
-import org.apache.hadoop.ipc.RemoteException;
-import org.apache.hadoop.security.AccessControlException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Chooses the DataNodes of a new file, and pings them first: a pipeline through a silent DataNode
  * blocks for 7 to 17 s. The choice is a hint to the NameNode. Thread-safe; methods block.
  */
 final class ReplicaPlacer {
-  private static final Logger logger = LoggerFactory.getLogger(ReplicaPlacer.class);
-  private static final long REPORT_LIFETIME_NANOS = SECONDS.toNanos(10);
   private static final int MAX_QUICK_ROUND_COUNT = 3;
-
-  private record Report(List<DatanodeInfo> nodes, long expiryNanos) {}
 
   private final DFSClient client;
   private final DataNodeProber prober;
   private final Duration responseTimeout;
   private final String writerHost;
   private final String writerRack;
-  private volatile Report report = new Report(List.of(), System.nanoTime());
-  private volatile boolean isReportDenied;
+  private final DataNodeReportCache reports;
 
   ReplicaPlacer(DFSClient client, DataNodeProber prober, Settings settings) {
     this.client = client;
@@ -49,6 +39,7 @@ final class ReplicaPlacer {
     responseTimeout = settings.get(HdfsSettings.DATANODE_RESPONSE_TIMEOUT);
     writerHost = settings.get(RuntimeSettings.NODE_HOST);
     writerRack = settings.get(RuntimeSettings.NODE_RACK);
+    reports = new DataNodeReportCache(client, responseTimeout, Ticker.systemTicker());
   }
 
   /**
@@ -59,8 +50,7 @@ final class ReplicaPlacer {
    */
   List<DatanodeInfo> chooseNodes(PlacementPreference preference, long blockSize, int maxCount)
       throws IOException {
-    refreshExpiredReport();
-    if (isReportDenied) {
+    if (isReportDenied()) {
       return List.of();
     }
     List<DatanodeInfo> candidates = getCandidates(blockSize);
@@ -92,18 +82,17 @@ final class ReplicaPlacer {
 
   /** Returns the live DataNodes of a recent report, or none if this user may not list them. */
   List<DatanodeInfo> listLiveNodes() throws IOException {
-    refreshExpiredReport();
-    return report.nodes();
+    return reports.getReport().nodes();
   }
 
   /** Suspects the silent DataNodes of the last report. It needs no NameNode. */
   void probeKnownNodes() {
-    suspectSilentNodes(report.nodes());
+    suspectSilentNodes(reports.getLastReport().nodes());
   }
 
   /** Returns the number of racks with a DataNode that a new file would readily use. */
   int countHealthyRacks() throws IOException {
-    refreshExpiredReport();
+    reports.getReport();
     return (int)
         getCandidates(/* blockSize= */ 1).stream()
             .filter(node -> !prober.isSuspect(node) && prober.getDegradationLevel(node) == 0)
@@ -114,13 +103,12 @@ final class ReplicaPlacer {
 
   /** Makes the next use of the report fetch a new one. */
   void expireReport() {
-    report = new Report(report.nodes(), System.nanoTime());
+    reports.invalidateReport();
   }
 
   /** Returns whether this user may not list DataNodes. */
   boolean isReportDenied() throws IOException {
-    refreshExpiredReport();
-    return isReportDenied;
+    return reports.getReport().isDenied();
   }
 
   /** Returns the DataNodes of a new report that are in service and answer. */
@@ -158,7 +146,10 @@ final class ReplicaPlacer {
           String.format(
               "three DataNodes are required: liveCount=%d, with room for blockSize=%d: %d,"
                   + " responsiveCount=%d",
-              report.nodes().size(), blockSize, candidates.size(), responsiveCount));
+              reports.getLastReport().nodes().size(),
+              blockSize,
+              candidates.size(),
+              responsiveCount));
     }
     // Three nodes have answered. The others get a moment, so that the racks can still differ.
     candidates.removeAll(prober.findSilentNodes(candidates));
@@ -225,32 +216,14 @@ final class ReplicaPlacer {
   }
 
   private List<DatanodeInfo> getCandidates(long blockSize) {
-    List<DatanodeInfo> candidates = new ArrayList<>(report.nodes());
+    List<DatanodeInfo> candidates = new ArrayList<>(reports.getLastReport().nodes());
     candidates.removeIf(node -> !node.isInService() || node.getRemaining() < blockSize);
     Collections.shuffle(candidates);
     return candidates;
   }
 
-  private void refreshExpiredReport() throws IOException {
-    if (System.nanoTime() - report.expiryNanos() >= 0) {
-      refreshReport();
-    }
-  }
-
   private void refreshReport() throws IOException {
-    List<DatanodeInfo> nodes = List.of();
-    try {
-      nodes = List.of(client.datanodeReport(DatanodeReportType.LIVE));
-      isReportDenied = false;
-    } catch (RemoteException e) {
-      if (!(e.unwrapRemoteException() instanceof AccessControlException)) {
-        throw e;
-      }
-      if (!isReportDenied) {
-        logger.warn("This user may not list DataNodes, so the NameNode alone places replicas");
-      }
-      isReportDenied = true;
-    }
-    report = new Report(nodes, System.nanoTime() + REPORT_LIFETIME_NANOS);
+    reports.invalidateReport();
+    reports.getReport();
   }
 }

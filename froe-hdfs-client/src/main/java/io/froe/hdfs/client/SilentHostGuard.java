@@ -2,6 +2,7 @@ package io.froe.hdfs.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.primitives.Longs;
 import io.froe.runtime.network.PortMonitor;
 import io.froe.runtime.network.PortState;
 import java.time.Duration;
@@ -17,18 +18,30 @@ import org.jspecify.annotations.Nullable;
  * only while calls get no response.
  *
  * <p>It also interrupts a call after {@code callTimeout}, unless that is zero. Hadoop's own timeout
- * restarts with each response to another call. Thread-safe.
+ * restarts with each response to another call. The timeout of later calls is twice the duration of
+ * the last one, up to {@code maxCallTimeout}, so that a slow daemon's responses are used.
+ * Thread-safe.
  */
 final class SilentHostGuard implements AutoCloseable {
   private static final long CHECK_INTERVAL_MILLIS = 200;
   private static final int MAX_IDLE_CHECK_COUNT = 25;
   private static final Duration SILENCE_TIMEOUT = Duration.ofMillis(800);
 
-  private final String endpoint;
-  private final long maxCheckCount;
+  /** Times are counted in checks, which a pause of this process does not raise. */
+  private static final class Call {
+    final long timeoutCheckCount;
+    long checkCount;
 
-  /** The number of checks since each call began, which a pause of this process does not raise. */
-  private final Map<Thread, Integer> callers = new HashMap<>();
+    Call(long timeoutCheckCount) {
+      this.timeoutCheckCount = timeoutCheckCount;
+    }
+  }
+
+  private final String endpoint;
+  private final long minCheckCount;
+  private final long maxCheckCount;
+  private final Map<Thread, Call> callers = new HashMap<>();
+  private long lastCallCheckCount;
 
   private @Nullable PortMonitor monitor;
   private boolean isCheckScheduled;
@@ -36,10 +49,14 @@ final class SilentHostGuard implements AutoCloseable {
   private int checksSinceCall;
   private boolean isClosed;
 
-  SilentHostGuard(String endpoint, Duration callTimeout) {
+  SilentHostGuard(String endpoint, Duration callTimeout, Duration maxCallTimeout) {
     this.endpoint = endpoint;
-    maxCheckCount =
-        callTimeout.isZero() ? Long.MAX_VALUE : callTimeout.toMillis() / CHECK_INTERVAL_MILLIS + 1;
+    minCheckCount = countChecks(callTimeout);
+    maxCheckCount = countChecks(maxCallTimeout);
+  }
+
+  private static long countChecks(Duration timeout) {
+    return timeout.isZero() ? Long.MAX_VALUE : timeout.toMillis() / CHECK_INTERVAL_MILLIS + 1;
   }
 
   /** Registers a call of this thread, or returns false if the host is silent. */
@@ -48,7 +65,9 @@ final class SilentHostGuard implements AutoCloseable {
     if (isSilent()) {
       return false;
     }
-    callers.put(Thread.currentThread(), 0);
+    callers.put(
+        Thread.currentThread(),
+        new Call(Longs.constrainToRange(2 * lastCallCheckCount, minCheckCount, maxCheckCount)));
     scheduleCheck();
     return true;
   }
@@ -56,11 +75,13 @@ final class SilentHostGuard implements AutoCloseable {
   /** Ends the call of this thread, and returns whether this guard has interrupted it. */
   synchronized boolean finishCall(boolean hasResponse) {
     hasResponded |= hasResponse;
-    boolean isInterrupted = callers.remove(Thread.currentThread()) == null;
-    if (isInterrupted) {
+    Call call = callers.remove(Thread.currentThread());
+    if (call == null) {
       Thread.interrupted();
+      return true;
     }
-    return isInterrupted;
+    lastCallCheckCount = call.checkCount;
+    return false;
   }
 
   @Override
@@ -84,12 +105,15 @@ final class SilentHostGuard implements AutoCloseable {
   private synchronized void checkCalls() {
     isCheckScheduled = false;
     checksSinceCall++;
-    for (Thread caller : List.copyOf(callers.keySet())) {
-      if (callers.merge(caller, 1, Integer::sum) > maxCheckCount) {
-        callers.remove(caller);
-        caller.interrupt();
-      }
-    }
+    Map.copyOf(callers)
+        .forEach(
+            (caller, call) -> {
+              if (++call.checkCount > call.timeoutCheckCount) {
+                lastCallCheckCount = call.checkCount;
+                callers.remove(caller);
+                caller.interrupt();
+              }
+            });
     boolean needsMonitor =
         !isClosed
             && ((isSilent() && checksSinceCall < MAX_IDLE_CHECK_COUNT)

@@ -17,6 +17,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class SilentHostGuardTest {
@@ -33,7 +34,9 @@ final class SilentHostGuardTest {
       String address = "127.0.0.1:" + port.getLocalPort();
       Callable<?> proxy =
           Reflection.newProxy(
-              Callable.class, new ProbingCallHandler(daemon, address, Duration.ofMillis(200)));
+              Callable.class,
+              new ProbingCallHandler(
+                  daemon, address, Duration.ofMillis(200), Duration.ofMillis(200)));
       executor.scheduleWithFixedDelay(
           () -> {
             var unused = catchThrowable(proxy::call);
@@ -46,6 +49,26 @@ final class SilentHostGuardTest {
       assertThat(Thread.interrupted()).isFalse();
     } finally {
       executor.shutdownNow();
+    }
+  }
+
+  @Test
+  void raisesTheTimeoutUntilTheResponseOfASlowDaemonIsUsed() throws Exception {
+    Callable<Boolean> daemon =
+        () -> {
+          Thread.sleep(1500);
+          return true;
+        };
+    try (ServerSocket port = new ServerSocket(0, 1000, InetAddress.getLoopbackAddress())) {
+      String address = "127.0.0.1:" + port.getLocalPort();
+      Callable<?> proxy =
+          Reflection.newProxy(
+              Callable.class,
+              new ProbingCallHandler(
+                  daemon, address, Duration.ofMillis(200), Duration.ofMinutes(1)));
+
+      // The timeouts are 0.6, 1.4 and 3 s.
+      assertThat(IntStream.range(0, 4)).anyMatch(attempt -> catchThrowable(proxy::call) == null);
     }
   }
 

@@ -2,6 +2,8 @@ package io.froe.hdfs.datanode;
 
 import com.google.common.io.Closeables;
 import com.google.common.primitives.Longs;
+import io.froe.hdfs.client.BackgroundCalls;
+import io.froe.hdfs.client.DataNodeRegistry;
 import io.froe.hdfs.client.HdfsDefaults;
 import io.froe.hdfs.client.HdfsSegmentMetadata;
 import io.froe.hdfs.config.HdfsDaemonSettings;
@@ -43,6 +45,7 @@ import org.slf4j.LoggerFactory;
 /** Runs the {@link LogService} on a DataNode's volumes, and under its identity. Thread-safe. */
 public final class DataNodeServiceHost implements ServiceHost {
   private static final Logger logger = LoggerFactory.getLogger(DataNodeServiceHost.class);
+  private static final Duration LISTING_VALIDITY = Duration.ofSeconds(30);
 
   private final DataNode dataNode;
   private final ReplicaLossCheck lossCheck;
@@ -51,6 +54,7 @@ public final class DataNodeServiceHost implements ServiceHost {
   private final Map<Long, VolatileNotes.NoteWriter> noteWritersBySegmentId =
       new ConcurrentHashMap<>();
   private final DFSClient client;
+  private long listingExpiryNanos = System.nanoTime();
 
   private DataNodeServiceHost(Settings settings, DataNode dataNode, ReplicaLossCheck lossCheck)
       throws IOException {
@@ -64,6 +68,7 @@ public final class DataNodeServiceHost implements ServiceHost {
             Path.of(settings.get(HdfsDaemonSettings.SYNCED_LENGTH_DIRECTORY)),
             dataNode.getDatanodeUuid());
     Configuration configuration = HdfsDefaults.createClientConfiguration(settings);
+    configuration.setBoolean(BackgroundCalls.CONFIGURATION_KEY, true);
     client = new DFSClient(FileSystem.getDefaultUri(configuration), configuration);
   }
 
@@ -147,9 +152,7 @@ public final class DataNodeServiceHost implements ServiceHost {
   @Override
   public boolean isMarkerDeleted(long markerId) throws IOException {
     String path = "/.reserved/.inodes/" + markerId;
-    if (isFound(() -> client.exists(path))
-        || Arrays.stream(client.datanodeReport(DatanodeReportType.LIVE))
-            .noneMatch(node -> node.getDatanodeUuid().equals(getNodeId()))) {
+    if (isFound(() -> client.exists(path)) || !isListedByNameNode()) {
       return false;
     }
     return !isFound(
@@ -179,6 +182,23 @@ public final class DataNodeServiceHost implements ServiceHost {
   @Override
   public void deleteNotedLength(long segmentId) throws IOException {
     notedLengths.deleteNote(getNoteName(segmentId));
+  }
+
+  /**
+   * A report lists all DataNodes, so one serves for the deletions of {@link #LISTING_VALIDITY}. A
+   * NameNode of another cluster that has taken the address since then lacks the registry's entry.
+   */
+  private synchronized boolean isListedByNameNode() throws IOException {
+    long startNanos = System.nanoTime();
+    if (startNanos - listingExpiryNanos < 0
+        && client.exists(DataNodeRegistry.DIRECTORY + "/" + getNodeId())) {
+      return true;
+    }
+    boolean isListed =
+        Arrays.stream(client.datanodeReport(DatanodeReportType.LIVE))
+            .anyMatch(node -> node.getDatanodeUuid().equals(getNodeId()));
+    listingExpiryNanos = startNanos + (isListed ? LISTING_VALIDITY.toNanos() : 0);
+    return isListed;
   }
 
   private static String getNoteName(long segmentId) {

@@ -17,6 +17,7 @@ import org.apache.hadoop.hdfs.server.namenode.FSEditLog;
 import org.apache.hadoop.hdfs.server.namenode.FSNamesystem;
 import org.apache.hadoop.hdfs.server.namenode.JournalSet;
 import org.apache.hadoop.hdfs.server.namenode.TransferFsImage;
+import org.apache.hadoop.ipc.Server;
 import org.apache.hadoop.util.VersionInfo;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,8 @@ public final class HadoopInternals {
       findMethod(FSNamesystem.class, "getLeaseManager");
   public static final InternalMethod LOG_TIMES =
       findMethod(FSEditLog.class, "logTimes", String.class, long.class, long.class);
+  public static final InternalField RESPONSE_WAIT_COUNT =
+      findField(Server.Call.class, "responseWaitCount");
   public static final InternalMethod NOTIFY_RECEIVING_BLOCK =
       findMethod(DataNode.class, "notifyNamenodeReceivingBlock", ExtendedBlock.class, String.class);
 

@@ -1,0 +1,47 @@
+package io.froe.hdfs.namenode;
+
+import io.froe.hdfs.client.BackgroundCalls;
+import java.util.Map;
+import org.apache.hadoop.ipc.FairCallQueue;
+import org.apache.hadoop.ipc.ProcessingDetails;
+import org.apache.hadoop.ipc.RpcScheduler;
+import org.apache.hadoop.ipc.Schedulable;
+
+/**
+ * Puts {@link BackgroundCalls} in a queue of their own, so that the calls of a recovery pass those
+ * of all flushes. Hadoop creates it by reflection. Thread-safe.
+ */
+public final class CallPriorities implements RpcScheduler {
+  /** Returns the Hadoop properties of a NameNode that listens on {@code port}. */
+  public static Map<String, String> getDefaults(int port) {
+    String prefix = "ipc." + port + ".";
+    return Map.of(
+        prefix + "callqueue.impl",
+        FairCallQueue.class.getName(),
+        prefix + "scheduler.impl",
+        CallPriorities.class.getName(),
+        prefix + "scheduler.priority.levels",
+        "2",
+        prefix + "faircallqueue.multiplexer.weights",
+        "15,1",
+        // For each handler. A full queue would stop the reading of all calls.
+        "ipc.server.handler.queue.size",
+        "8192");
+  }
+
+  @Override
+  public int getPriorityLevel(Schedulable call) {
+    return BackgroundCalls.isMarked(call.getCallerContext()) ? 1 : 0;
+  }
+
+  @Override
+  public boolean shouldBackOff(Schedulable call) {
+    return false;
+  }
+
+  @Override
+  public void addResponseTime(String name, Schedulable call, ProcessingDetails details) {}
+
+  @Override
+  public void stop() {}
+}
