@@ -64,6 +64,7 @@ public final class Catalog {
   final TableDeletions tableDeletions = new TableDeletions();
   final List<CatalogListener> listeners = new ArrayList<>();
   private final RoutingHistory routingHistory;
+  private final RecentRecords recentRecords = new RecentRecords();
   private final RecordApplier applier = new RecordApplier(this);
   private long index;
   long term;
@@ -114,6 +115,11 @@ public final class Catalog {
         index);
     index++;
     applier.applyRecord(record);
+    recentRecords.addRecord(record);
+  }
+
+  public RecentRecords getRecentRecords() {
+    return recentRecords;
   }
 
   /** Copies one reference for each range, and no file reference. */

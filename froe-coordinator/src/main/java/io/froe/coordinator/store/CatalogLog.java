@@ -66,13 +66,13 @@ public final class CatalogLog {
     this.mirror = mirror;
     durableIndex = catalog.getIndex();
     loop.addStopListener(writer::close);
-    loop.addStopListener(mirror::closeLog);
     loop.scheduleRepeatedly(
         MIRROR_CHECK_INTERVAL,
         () -> {
           isMirrorStalled = mirror.getStallDuration().compareTo(MAX_MIRROR_STALL) >= 0;
-          mirror.bypassStall(this);
+          mirror.checkProgress(this);
         });
+    mirror.startTerm(this);
   }
 
   public Catalog getCatalog() {
@@ -91,6 +91,7 @@ public final class CatalogLog {
   /** See {@link LogWriter#setUnhealthyNodes}. */
   public void setUnhealthyNodes(Set<String> nodes) {
     writer.setUnhealthyNodes(nodes);
+    mirror.setUnhealthyNodes(nodes);
   }
 
   /**
@@ -98,6 +99,11 @@ public final class CatalogLog {
    */
   public void startEmptySync() {
     writer.awaitReadLease();
+    mirror.startEmptySync();
+  }
+
+  long getDurableIndex() {
+    return durableIndex;
   }
 
   public CatalogFiles getFiles() {

@@ -118,7 +118,7 @@ public final class CatalogRestorer {
     checkDataFiles(lengthsByCurrentPath, problems);
     return new Plan(
         snapshot,
-        mirror.findLastIndex(),
+        Math.max(mirror.findLastIndex(), catalog.getIndex()),
         List.copyOf(lostEdits.epochsByNumber.values()),
         List.copyOf(problems),
         List.copyOf(lostEdits.filePaths),
@@ -139,6 +139,7 @@ public final class CatalogRestorer {
       // From here no coordinator deletes a file because of a record that the plan lacks.
       fileStore.rename(CatalogDirectory.ROOT, evidenceDirectory + CatalogDirectory.ROOT);
     }
+    environment.sleep(MirrorLease.RESTORE_DELAY);
     Plan plan = planRestore();
     for (String path : plan.lostEditFiles) {
       copyLogFile(path, createParent(evidenceDirectory + path));
@@ -270,7 +271,8 @@ public final class CatalogRestorer {
             catalog,
             Iterables.concat(List.of(""), listEvidenceDirectories()),
             reportedIncarnations);
-    if (new MirrorDirectory(fileStore).hasRecord(catalog.getIndex())
+    if (new MirrorDirectory(fileStore).findLastCompleteIndex()
+            >= Math.min(catalog.getIndex(), mirror.findLastCompleteIndex())
         || new MirrorLogs(fileStore).findLastIndex() >= catalog.getIndex()) {
       files.scanFiles(environment, executor, firstLostEpoch, problems::add);
     } else {

@@ -11,6 +11,7 @@ import io.froe.runtime.filestore.StorePaths;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -64,13 +65,30 @@ public final class MirrorDirectory {
         .reduce(0, Math::max);
   }
 
-  /** Returns whether the previous release could restore the newest state. */
-  boolean hasUnfinalizedState() throws IOException {
-    NavigableSet<Long> indexes = listIndexes(STATE_PREFIX);
-    return !indexes.isEmpty()
-        && SnapshotFile.readHeader(fileStore::openFile, getPath(STATE_PREFIX, indexes.last()))
-                .getClusterVersion()
-            < ClusterVersion.NEWEST;
+  /**
+   * Returns the index of the last finished file once its name is durable, or 0 without a state.
+   * Throws if the previous release, which reads no {@link MirrorLogs}, could restore the mirror.
+   */
+  long confirmFinalizedIndex() throws IOException {
+    List<String> names =
+        listNames().stream()
+            .filter(MirrorDirectory::isComplete)
+            .sorted(Comparator.comparingLong(MirrorDirectory::parseIndex).reversed())
+            .toList();
+    String stateName =
+        names.stream().filter(name -> name.startsWith(STATE_PREFIX)).findFirst().orElse(null);
+    if (stateName == null) {
+      return 0;
+    }
+    // A takeover can inherit a finalization. Delete this check in the next release.
+    if (SnapshotFile.readHeader(fileStore::openFile, ROOT + "/" + stateName).getClusterVersion()
+        < ClusterVersion.NEWEST) {
+      throw new IOException("the mirror lacks the cluster's version, so a restore may ignore logs");
+    }
+    if (!fileStore.confirmDurable(ROOT + "/" + names.get(0))) {
+      throw new FileNotFoundException("the mirror no longer has file=" + names.get(0));
+    }
+    return parseIndex(names.get(0));
   }
 
   /** Returns whether a finished file has the record {@code index} or a later one. */
@@ -118,10 +136,11 @@ public final class MirrorDirectory {
     MirrorLogs logs = new MirrorLogs(fileStore);
     long lastLoggedIndex = logs.findLastIndex();
     long lastFileIndex = findLastCompleteIndex();
+    MirrorLogs.Content content = logs.readLogs();
     Catalog catalog =
-        logs.loadCatalog().filter(logged -> logged.getIndex() >= lastFileIndex).orElse(null);
+        content.loadState().filter(logged -> logged.getIndex() >= lastFileIndex).orElse(null);
     if (catalog == null) {
-      catalog = loadFiles(onProblem);
+      catalog = content.applyRecords(loadFiles(onProblem));
     }
     if (catalog.getIndex() < lastLoggedIndex) {
       onProblem.accept(

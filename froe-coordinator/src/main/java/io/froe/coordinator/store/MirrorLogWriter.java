@@ -1,217 +1,289 @@
 package io.froe.coordinator.store;
 
+import com.google.common.collect.ImmutableSet;
 import io.froe.coordinator.catalog.CatalogSnapshot;
+import io.froe.coordinator.catalog.RecentRecords;
 import io.froe.coordinator.store.MirrorLogs.LogId;
-import io.froe.log.write.LogWriter;
 import io.froe.protocol.CatalogRecord;
-import io.froe.protocol.SnapshotChunk;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileStore;
-import java.io.FileNotFoundException;
-import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Copies one term's durable records to a log of {@link MirrorLogs} while the mirror is stalled. It
- * needs only what the catalog's own log needs, so the mirror's faults do not stop a recovery.
+ * Keeps a {@link MirrorLog} open, and copies to it the durable records that the mirror lacks when a
+ * publication waits for them. That takes one sync and no NameNode call, so neither the mirror's
+ * latency nor its faults delay a recovery. The protocol is that of model/mirror_log.pml.
  *
- * <p>Confined to the event loop. One write runs at a time.
+ * <p>Confined to the event loop.
  */
 final class MirrorLogWriter {
   private static final Logger logger = LoggerFactory.getLogger(MirrorLogWriter.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
-  /** After this many records the next write starts a new log, which replaces the present one. */
+  /** During a stall of the mirror, a state replaces the log's content after this many records. */
   private static final int MAX_RECORD_COUNT = 100_000;
 
-  private static final long MAX_BUFFERED_BYTES = 4 << 20;
-
-  /** One log. Its fields are confined to the running write. */
+  /** The progress of one log. A restore reaches each index once the log is synced up to it. */
   private static final class OpenLog {
-    final LogId id;
-    final CompletableFuture<Void> end = new CompletableFuture<>();
-    @Nullable LogWriter writer;
-    long nextOrdinal;
+    final MirrorLog log;
+    final MirrorLogMaintainer maintainer;
+    long appendedIndex;
+    long syncedIndex;
+    long stateIndex;
+    // The first file of the last synced state, or 0.
+    long stateFileNumber;
+    boolean isWritingState;
 
-    OpenLog(LogId id) {
-      this.id = id;
+    OpenLog(MirrorLog log, MirrorLogMaintainer maintainer) {
+      this.log = log;
+      this.maintainer = maintainer;
     }
   }
 
   private final Environment environment;
   private final Settings settings;
   private final FileStore fileStore;
-  private final MirrorLogs logs;
   private final Executor executor;
   private final CatalogDirectory directory;
-  private final List<CatalogRecord> pendingRecords = new ArrayList<>();
+  private final MirrorLease lease;
+  private final Runnable onProgress;
+  private Set<String> unhealthyNodes = ImmutableSet.of();
   private @Nullable OpenLog current;
+  private boolean isStarted;
   private long nextLogNumber;
-  private int recordCount;
+  // Whether a restore by any release that accepts the mirror also reads the logs.
+  private boolean isMirrorFinalized;
+  // The end of the mirror's files: in this term or an earlier one, and in this term.
+  private long baseIndex;
+  private long mirroredIndex;
   private long copiedIndex;
-  private boolean isWriting;
 
-  /** The logs of earlier terms count too. */
-  private boolean mayHaveLogs = true;
-
-  private volatile boolean hasWrittenMirror;
-
-  /** {@code settings} are those of the catalog's log. */
+  /**
+   * {@code settings} are those of the catalog's log. {@code onProgress} runs when {@link
+   * #getCopiedIndex} grows, or a copy becomes possible.
+   */
   MirrorLogWriter(
       Environment environment,
       Settings settings,
       FileStore fileStore,
       Executor executor,
-      CatalogDirectory directory) {
+      CatalogDirectory directory,
+      Runnable onProgress) {
     this.environment = environment;
     this.settings = settings;
     this.fileStore = fileStore;
     this.executor = executor;
     this.directory = directory;
-    logs = new MirrorLogs(fileStore);
+    this.onProgress = onProgress;
+    lease = new MirrorLease(environment, fileStore, executor, directory);
   }
 
-  /** Returns the index up to which a restore finds the records in a log, or 0. */
+  /** Returns the index that a restore reaches by the logs, or 0. */
   long getCopiedIndex() {
     return copiedIndex;
   }
 
-  void addRecord(CatalogRecord record) {
-    if (current != null && recordCount++ < MAX_RECORD_COUNT) {
-      pendingRecords.add(record);
+  /** Opens a log in the background, unless that has begun or the version is not finalized. */
+  void openLog(EventLoop loop) {
+    if (isStarted || !environment.getClusterVersion().isFinalized()) {
+      return;
+    }
+    isStarted = true;
+    createLog(loop);
+    inspectMirror(loop);
+    lease.startRenewals(loop, this::confirmSyncs);
+  }
+
+  /**
+   * Starts to copy the durable records, unless a restore will reach {@code requiredIndex} without
+   * that. If they are no longer in memory, it copies the state, but only if {@code
+   * isMirrorStalled}: the mirror is writing the same.
+   */
+  void copyRecords(CatalogLog log, long requiredIndex, boolean isMirrorStalled) {
+    OpenLog target = current;
+    if (target == null || target.isWritingState || !isMirrorFinalized) {
+      return;
+    }
+    long startIndex = Math.max(baseIndex, target.appendedIndex);
+    if (startIndex >= requiredIndex) {
+      return;
+    }
+    long endIndex = log.getDurableIndex();
+    boolean isFull = endIndex - Math.max(baseIndex, target.stateIndex) > MAX_RECORD_COUNT;
+    Optional<List<CatalogRecord>> records =
+        startIndex == 0 || (isFull && isMirrorStalled)
+            ? Optional.empty()
+            : log.getCatalog().getRecentRecords().listRecords(startIndex, endIndex);
+    if (records.isPresent()) {
+      target.appendedIndex = endIndex;
+      awaitWrite(log.getLoop(), target, endIndex, target.log.appendRecords(records.get()));
+    } else if (isMirrorStalled) {
+      copyState(log, target);
     }
   }
 
-  /** Copies all records so far, unless a write is running, and then runs {@code onEnd}. */
-  void startWrite(CatalogLog log, Runnable onEnd) {
-    if (isWriting) {
+  /** Copies the records of a stalled mirror before they leave the memory. Call it repeatedly. */
+  void copyOldRecords(CatalogLog log) {
+    copyRecords(
+        log,
+        log.getDurableIndex() - RecentRecords.MAX_RECORD_COUNT / 2,
+        /* isMirrorStalled= */ true);
+  }
+
+  /** Reports that a write of this term has brought the mirror to {@code index}. */
+  void setMirroredIndex(long index) {
+    isMirrorFinalized |= environment.getClusterVersion().isFinalized();
+    mirroredIndex = index;
+    baseIndex = Math.max(baseIndex, index);
+    updateFiles();
+  }
+
+  void setUnhealthyNodes(Set<String> nodes) {
+    unhealthyNodes = nodes;
+    if (current != null) {
+      current.log.setUnhealthyNodes(nodes);
+    }
+  }
+
+  void startEmptySync() {
+    if (current != null) {
+      current.log.startEmptySync();
+    }
+  }
+
+  private void createLog(EventLoop loop) {
+    LogId id = new LogId(directory.term(), nextLogNumber++);
+    CompletableFuture<Void> fence = new CompletableFuture<>();
+    CompletableFuture<MirrorLog> creation =
+        Environment.submitTask(
+            executor,
+            () -> new MirrorLog(environment, settings, fileStore, id, () -> fence.complete(null)));
+    creation.thenAccept(log -> loop.addStopListener(log::close));
+    creation.whenCompleteAsync(
+        (log, failure) -> {
+          if (failure != null) {
+            logger.warn("Cannot create logDirectory={}: {}", id.getPath(), failure.toString());
+            loop.schedule(RETRY_DELAY, () -> createLog(loop));
+            return;
+          }
+          OpenLog target =
+              new OpenLog(
+                  log, new MirrorLogMaintainer(new MirrorLogs(fileStore), id, executor, loop));
+          current = target;
+          fence.thenRunAsync(() -> replaceLog(loop, target), loop);
+          if (!unhealthyNodes.isEmpty()) {
+            log.setUnhealthyNodes(unhealthyNodes);
+          }
+          updateFiles();
+          onProgress.run();
+        },
+        loop);
+  }
+
+  private void replaceLog(EventLoop loop, OpenLog target) {
+    if (target == current) {
+      logger.warn("Replacing logDirectory={}, which has failed", target.log.getId().getPath());
+      target.log.close();
+      current = null;
+      loop.schedule(RETRY_DELAY, () -> createLog(loop));
+    }
+  }
+
+  /** Finds where the files of earlier terms end, so that no copy waits for this term's state. */
+  private void inspectMirror(EventLoop loop) {
+    if (isMirrorFinalized) {
       return;
     }
+    Environment.submitTask(executor, new MirrorDirectory(fileStore)::confirmFinalizedIndex)
+        .whenCompleteAsync(
+            (index, failure) -> {
+              if (failure != null) {
+                loop.schedule(RETRY_DELAY, () -> inspectMirror(loop));
+                return;
+              }
+              isMirrorFinalized = true;
+              baseIndex = Math.max(baseIndex, index);
+              confirmSyncs();
+              onProgress.run();
+            },
+            loop);
+  }
+
+  private void copyState(CatalogLog log, OpenLog target) {
+    environment.reachProbe("catalog.mirror-log-state");
+    CatalogSnapshot snapshot = log.getCatalog().createSnapshot();
     long index = log.getCatalog().getIndex();
-    Supplier<List<SnapshotChunk.Builder>> chunks;
-    if (current == null || recordCount > MAX_RECORD_COUNT) {
-      closeLog();
-      current = new OpenLog(new LogId(directory.term(), nextLogNumber++));
-      mayHaveLogs = true;
-      recordCount = 0;
-      CatalogSnapshot snapshot = log.getCatalog().createSnapshot();
-      chunks = () -> createStateChunks(snapshot);
-    } else {
-      List<CatalogRecord> records = List.copyOf(pendingRecords);
-      chunks = () -> SnapshotFile.createChunks(records);
-    }
-    isWriting = true;
-    pendingRecords.clear();
-    OpenLog target = current;
+    long fileNumber = target.log.getCurrentFileNumber();
+    target.isWritingState = true;
+    target.appendedIndex = index;
     log.runWhenDurable(
         () ->
-            Environment.submitTask(executor, () -> writeChunks(target, chunks.get(), index))
-                .whenCompleteAsync(
-                    (unused, failure) -> endWrite(log, target, index, failure, onEnd),
-                    log.getLoop()));
+            awaitWrite(
+                log.getLoop(),
+                target,
+                index,
+                Environment.submitTask(
+                        executor,
+                        () -> {
+                          target.log.writeState(snapshot);
+                          return fileNumber;
+                        })
+                    .thenAcceptAsync(
+                        firstFileNumber -> {
+                          target.isWritingState = false;
+                          target.stateIndex = index;
+                          target.stateFileNumber = firstFileNumber;
+                        },
+                        log.getLoop())));
   }
 
-  /** Deletes all logs if the mirror, which has {@code mirroredIndex}, has caught up with them. */
-  void deleteSupersededLogs(long mirroredIndex) {
-    hasWrittenMirror = true;
-    if (mayHaveLogs && mirroredIndex >= copiedIndex) {
-      mayHaveLogs = false;
-      closeLog();
-      LogId end = new LogId(directory.term(), nextLogNumber);
-      executor.execute(() -> deleteLogsBelow(end));
-    }
+  private void awaitWrite(
+      EventLoop loop, OpenLog target, long index, CompletableFuture<Void> write) {
+    write.whenCompleteAsync(
+        (unused, failure) -> {
+          if (failure != null) {
+            replaceLog(loop, target);
+            return;
+          }
+          environment.reachProbe("catalog.mirror-log-written");
+          target.syncedIndex = Math.max(target.syncedIndex, index);
+          confirmSyncs();
+        },
+        loop);
   }
 
-  /** Ends the present log. The outcome of its running write does not count. */
-  void closeLog() {
-    if (current != null) {
-      current.end.complete(null);
-    }
-    current = null;
-    isWriting = false;
-    pendingRecords.clear();
-  }
-
-  private void endWrite(
-      CatalogLog log, OpenLog target, long index, @Nullable Throwable failure, Runnable onEnd) {
-    if (target != current) {
-      return;
-    }
-    if (failure == null) {
-      environment.reachProbe("catalog.mirror-log-written");
-      copiedIndex = index;
-      isWriting = false;
-      onEnd.run();
-      return;
-    }
-    logger.warn("Cannot write logDirectory={}: {}", target.id.getPath(), failure.toString());
-    log.getLoop()
-        .schedule(
-            RETRY_DELAY,
-            () -> {
-              if (target == current) {
-                closeLog();
-                onEnd.run();
-              }
-            });
-  }
-
-  private static List<SnapshotChunk.Builder> createStateChunks(CatalogSnapshot snapshot) {
-    List<SnapshotChunk.Builder> chunks = new ArrayList<>(SnapshotFile.createChunks(snapshot));
-    chunks.add(SnapshotChunk.newBuilder().setIsLast(true));
-    return chunks;
-  }
-
-  private @Nullable Void writeChunks(OpenLog target, List<SnapshotChunk.Builder> chunks, long index)
-      throws IOException {
-    boolean isFirstWrite = target.writer == null;
-    LogWriter writer = target.writer == null ? createWriter(target) : target.writer;
-    target.writer = writer;
-    for (SnapshotChunk.Builder chunk : chunks) {
-      byte[] bytes = chunk.setOrdinal(target.nextOrdinal++).build().toByteArray();
-      long position = writer.append(bytes, 0, bytes.length);
-      if (writer.getBufferedBytes() > MAX_BUFFERED_BYTES) {
-        environment.await(writer.awaitDurable(position));
+  /** While the lease is valid, a restore has yet to read the mirror and the logs. */
+  private void confirmSyncs() {
+    if (lease.isValid()) {
+      copiedIndex = Math.max(copiedIndex, baseIndex);
+      if (current != null) {
+        copiedIndex = Math.max(copiedIndex, current.syncedIndex);
+        current.maintainer.trimFiles(current.stateFileNumber);
       }
+      updateFiles();
+      onProgress.run();
     }
-    environment.await(writer.awaitDurable(writer.getAppendPosition()));
-    logs.markEnd(target.id, index);
-    // A restore renames the catalog before it reads the logs, so it will see these chunks.
-    if (!fileStore.confirmExists(directory.path())) {
-      throw new FileNotFoundException("the catalog's directory=" + directory.path() + " is gone");
-    }
-    if (isFirstWrite) {
-      executor.execute(() -> deleteLogsBelow(target.id));
-    }
-    return null;
   }
 
-  private LogWriter createWriter(OpenLog target) throws IOException {
-    // A takeover can inherit a finalization. Delete this check in the next release.
-    if (!hasWrittenMirror && new MirrorDirectory(fileStore).hasUnfinalizedState()) {
-      throw new IOException("the mirror lacks the cluster's version, so a restore may ignore logs");
+  private void updateFiles() {
+    OpenLog target = current;
+    if (target == null) {
+      return;
     }
-    fileStore.createDirectories(target.id.getPath());
-    LogWriter writer =
-        LogWriter.create(environment, fileStore, settings, target.id.getPath(), cause -> {});
-    target.end.thenRun(writer::close);
-    return writer;
-  }
-
-  private void deleteLogsBelow(LogId end) {
-    try {
-      logs.deleteLogsBelow(end);
-    } catch (IOException e) {
-      logger.warn("Cannot delete the logs before {}; the next term retries: {}", end, e.toString());
+    target.maintainer.setEndIndex(target.syncedIndex > baseIndex ? target.syncedIndex : 0);
+    if (mirroredIndex > 0
+        && mirroredIndex >= Math.max(copiedIndex, target.appendedIndex)
+        && !target.isWritingState) {
+      target.maintainer.trimFiles(target.log.getCurrentFileNumber());
     }
   }
 }

@@ -16,17 +16,19 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Copies one term's durable records to the {@link MirrorDirectory} in the background. No commit
- * waits for it. Every deletion does, so the mirror never refers to a deleted file. So does the
- * publication of an assignment or a schema, so that a restore can replay every logged edit. While
- * the mirror is stalled, a {@link MirrorLogWriter} releases the publications instead.
+ * waits for it. Every deletion does, so the mirror never refers to a deleted file. The publication
+ * of an assignment or a schema waits until a restore can replay every edit under it: for the {@link
+ * MirrorLogWriter}, or for the mirror if that is first.
  *
  * <p>Confined to the event loop. The file operations run on {@code executor}, one file at a time.
  */
@@ -51,6 +53,9 @@ final class MirrorWriter {
 
   /** A write that exceeds its hedge delay by this time counts as stalled. */
   private static final Duration STALL_DELAY = Duration.ofMillis(500);
+
+  /** The interval of further attempts while no caller or publication waits for a write. */
+  private static final Duration BACKGROUND_HEDGE_DELAY = Duration.ofSeconds(2);
 
   private static final int MAX_PENDING_RECORD_COUNT = 100_000;
   private static final int MAX_RECORD_FILE_COUNT = 500;
@@ -93,6 +98,10 @@ final class MirrorWriter {
   private long backupIndex = 1;
   // No pause precedes a write until the mirror has this index.
   private long urgentIndex;
+  // The highest index for which a caller waits.
+  private long awaitedIndex;
+  private long lastPublicationIndex;
+  private @Nullable CatalogLog catalogLog;
   private long progressNanos;
   private int failureCount;
   private int recordFileCount;
@@ -117,8 +126,35 @@ final class MirrorWriter {
     this.fileStore = fileStore;
     this.executor = executor;
     this.directory = directory;
-    logWriter = new MirrorLogWriter(environment, settings, fileStore, executor, directory);
+    logWriter =
+        new MirrorLogWriter(
+            environment, settings, fileStore, executor, directory, this::advancePublications);
     cleaner = new MirrorCleaner(fileStore, executor);
+  }
+
+  /** Starts to open the mirror's log, which may overlap the takeover. Thread-safe. */
+  void openLog(EventLoop loop) {
+    loop.execute(() -> logWriter.openLog(loop));
+  }
+
+  /** Sets the constructor's {@code requiredIndex}, before {@link #startTerm}. */
+  void requireIndex(long index) {
+    requiredIndex = index;
+    urgentIndex = index;
+  }
+
+  /** Thread-safe. */
+  void startTerm(CatalogLog log) {
+    log.getLoop().execute(() -> catalogLog = log);
+    openLog(log.getLoop());
+  }
+
+  void setUnhealthyNodes(Set<String> nodes) {
+    logWriter.setUnhealthyNodes(nodes);
+  }
+
+  void startEmptySync() {
+    logWriter.startEmptySync();
   }
 
   void addRecord(CatalogRecord record) {
@@ -129,7 +165,6 @@ final class MirrorWriter {
     if (record.hasSaveFinished() || record.hasBackupImported()) {
       backupIndex = record.getIndex();
     }
-    logWriter.addRecord(record);
     needsState |= pendingRecords.size() >= MAX_PENDING_RECORD_COUNT;
     if (!needsState) {
       pendingRecords.add(record);
@@ -150,34 +185,31 @@ final class MirrorWriter {
     return requiredIndex;
   }
 
-  /**
-   * Like {@link #runWhenMirrored}, but not queued behind the deletions, which need later records.
-   */
+  /** Runs {@code action} once the mirror or its log has the durable record {@code index}. */
   void runWhenPublishable(long index, Runnable action) {
     publications.add(new CatalogLog.Waiter(index, action));
-    runPublications();
+    lastPublicationIndex = index;
+    advancePublications();
   }
 
-  /** Writes the mirror's log if a publication waits for a stalled write of the mirror. */
-  void bypassStall(CatalogLog log) {
-    if (!publications.isEmpty()
-        && getStallDuration().toNanos() >= stallNanos
-        && environment.getClusterVersion().isFinalized()) {
-      logWriter.startWrite(
-          log,
-          () -> {
-            runPublications();
-            bypassStall(log);
-          });
+  /** Opens the mirror's log after a finalization, and follows a stall. Call it repeatedly. */
+  void checkProgress(CatalogLog log) {
+    logWriter.openLog(log.getLoop());
+    advancePublications();
+    if (isStalled()) {
+      logWriter.copyOldRecords(log);
     }
   }
 
-  void closeLog() {
-    logWriter.closeLog();
+  private boolean isStalled() {
+    return getStallDuration().toNanos() >= stallNanos;
   }
 
-  private void runPublications() {
+  private void advancePublications() {
     CatalogLog.runWaiters(publications, Math.max(mirroredIndex, logWriter.getCopiedIndex()));
+    if (!publications.isEmpty() && catalogLog != null) {
+      logWriter.copyRecords(catalogLog, lastPublicationIndex, isStalled());
+    }
   }
 
   /** Returns the time for which records have waited without a successful write, or zero. */
@@ -200,6 +232,7 @@ final class MirrorWriter {
   /** Has the current records written without a pause. */
   void skipPause(CatalogLog log) {
     urgentIndex = log.getCatalog().getIndex();
+    awaitedIndex = urgentIndex;
     startWriteIfDue(log);
   }
 
@@ -261,7 +294,10 @@ final class MirrorWriter {
         });
   }
 
-  /** A stalled DataNode must not delay a recovery, so further attempts use other pipelines. */
+  /**
+   * Further attempts avoid a stalled DataNode by using other pipelines. They load a slow NameNode,
+   * so they are frequent only while something waits for this write.
+   */
   private void scheduleHedge(CatalogLog log, FileWrite write) {
     log.getLoop()
         .schedule(
@@ -270,7 +306,16 @@ final class MirrorWriter {
               if (write.hasEnded) {
                 return;
               }
-              if (urgentIndex > mirroredIndex && write.runningAttemptCount < MAX_ATTEMPT_COUNT) {
+              boolean isDue =
+                  awaitedIndex > mirroredIndex
+                      || !publications.isEmpty()
+                      || (urgentIndex > mirroredIndex
+                          && getStallDuration()
+                                  .compareTo(
+                                      BACKGROUND_HEDGE_DELAY.multipliedBy(
+                                          write.runningAttemptCount))
+                              >= 0);
+              if (isDue && write.runningAttemptCount < MAX_ATTEMPT_COUNT) {
                 environment.reachProbe("catalog.mirror-write-hedged");
                 startAttempt(log, write);
               }
@@ -343,8 +388,8 @@ final class MirrorWriter {
     mirroredIndex = index;
     pause = environment.createDelay(WRITE_INTERVAL);
     pause.thenRun(() -> log.getLoop().execute(() -> startWriteIfDue(log)));
-    runPublications();
-    logWriter.deleteSupersededLogs(mirroredIndex);
+    logWriter.setMirroredIndex(index);
+    advancePublications();
     CatalogLog.runWaiters(waiters, mirroredIndex);
     startWriteIfDue(log);
   }

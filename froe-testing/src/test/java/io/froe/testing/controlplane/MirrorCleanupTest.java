@@ -43,6 +43,12 @@ final class MirrorCleanupTest {
 
   @Test
   void healsAndChangesTablesDuringTheDeletion() {
+    cluster.hdfs.addFaultInjector(
+        (process, operation, path) ->
+            operation == FileOperation.CREATE_FILE && path.startsWith("/mirror-log/")
+                ? FileFault.FAIL_BEFORE
+                : null);
+    long logWriteCount = cluster.simulation.getProbeCount("catalog.mirror-log-written");
     cluster.awaitActiveCoordinator().crash();
     getProcess(cluster.getServer(0)).crash();
 
@@ -50,7 +56,8 @@ final class MirrorCleanupTest {
     createTable("later");
 
     assertThat(cluster.hdfs.listFiles("/mirror/")).containsAnyElementsOf(oldPaths);
-    assertThat(cluster.simulation.getProbeCount("catalog.mirror-log-written")).isZero();
+    assertThat(cluster.simulation.getProbeCount("catalog.mirror-log-written"))
+        .isEqualTo(logWriteCount);
     cluster.runSeconds(2.0 * oldPaths.size());
     assertThat(deletedPaths).containsExactlyInAnyOrderElementsOf(oldPaths);
   }

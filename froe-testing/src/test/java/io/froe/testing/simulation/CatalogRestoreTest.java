@@ -322,10 +322,13 @@ final class CatalogRestoreTest {
     }
     stopNodes();
     stall.cancel();
+    List<FileEntry> stalledLogs = store.listDirectory("/mirror-log");
 
     assertThat(restoreCatalog().keepsAllEdits()).isTrue();
     table.verifyRows();
-    assertThat(cluster.getHdfs().listFiles("/mirror-log/")).isEmpty();
+    assertThat(store.listDirectory("/mirror-log"))
+        .singleElement()
+        .matches(log -> !stalledLogs.contains(log));
   }
 
   @ParameterizedTest
@@ -372,17 +375,129 @@ final class CatalogRestoreTest {
   }
 
   @Test
-  void deletesTheMirrorLogOnceTheMirrorHasCaughtUp() throws IOException {
+  void trimsTheMirrorLogOnceTheMirrorHasCaughtUp() throws IOException {
     Cancellable stall = cluster.stallMirror();
     cluster.getProcess(table.findOwner("a")).crash();
     table.putRow("b", "value");
-    assertThat(cluster.getHdfs().listFiles("/mirror-log/")).isNotEmpty();
+    List<String> firstPaths = cluster.getHdfs().listFiles("/mirror-log/");
+    for (int round = 0; round < 4; round++) {
+      cluster.startStoppedNodes();
+      cluster.getAdmin().awaitRecoveriesRetired();
+      cluster.getProcess(table.findOwner("a")).crash();
+      table.putRow("b", "value-" + round);
+    }
+    assertThat(cluster.getHdfs().listFiles("/mirror-log/"))
+        .containsAll(firstPaths)
+        .hasSizeGreaterThan(firstPaths.size());
 
     stall.cancel();
-    cluster.runUntil(() -> cluster.getHdfs().listFiles("/mirror-log/").isEmpty());
+    // The current file and the standby file remain.
+    cluster.runUntil(() -> cluster.getHdfs().listFiles("/mirror-log/").size() == 2);
     stopNodes();
 
     assertThat(restoreCatalog().keepsAllEdits()).isTrue();
+    table.verifyRows();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void healsWithoutANameNodeCallForTheMirror(boolean hasTakeover) throws IOException {
+    Cancellable stall = cluster.stallMirror();
+    if (hasTakeover) {
+      cluster.awaitActiveCoordinator().crash();
+      cluster.awaitActiveCoordinator();
+      simulation.runFor(Duration.ofMillis(300));
+    }
+    Cancellable delay =
+        cluster
+            .getHdfs()
+            .addFaultInjector(
+                (process, operation, path) ->
+                    path.matches("/(mirror|catalog).*") && operation != FileOperation.SYNC
+                        ? FileFault.SLOW
+                        : null);
+    long startNanos = simulation.getNowNanos();
+
+    cluster.getProcess(table.findOwner("a")).crash();
+    table.deleteRow("a-1");
+
+    assertThat(Duration.ofNanos(simulation.getNowNanos() - startNanos))
+        .isLessThan(Duration.ofMillis(500));
+    assertThat(simulation.getProbeCount("catalog.mirror-log-state")).isZero();
+    stopNodes();
+    stall.cancel();
+    delay.cancel();
+    assertThat(restoreCatalog().keepsAllEdits()).isTrue();
+    table.verifyRows();
+  }
+
+  @Test
+  void logsTheStateIfTheStalledMirrorPrecedesTheRecentRecords() throws IOException {
+    stopNodes();
+    Cancellable stall = cluster.stallMirror();
+    runRestore("/lost+found/1");
+    cluster.startStoppedNodes();
+    table.deleteRow("a-1");
+    assertThat(simulation.getProbeCount("catalog.mirror-log-state")).isOne();
+    cluster.getAdmin().awaitRecoveriesRetired();
+    cluster.getProcess(table.findOwner("a")).crash();
+    table.deleteRow("a-2");
+    stopNodes();
+    stall.cancel();
+
+    assertThat(restoreCatalog().keepsAllEdits()).isTrue();
+    table.verifyRows();
+  }
+
+  @Test
+  void replacesAMirrorLogThatWasDeleted() throws IOException {
+    Cancellable stall = cluster.stallMirror();
+    cluster.getProcess(table.findOwner("a")).crash();
+    table.deleteRow("a-1");
+    store.delete("/mirror-log");
+    cluster.startStoppedNodes();
+    simulation.runFor(Duration.ofSeconds(3));
+    cluster.getProcess(table.findOwner("a")).crash();
+    table.deleteRow("a-2");
+    stopNodes();
+    stall.cancel();
+
+    assertThat(restoreCatalog().keepsAllEdits()).isTrue();
+    table.verifyRows();
+  }
+
+  /** The coordinator's sync of the mirror's log ends after the restore has renamed the catalog. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 10})
+  void restoreFindsEveryAssignmentThatARunningCoordinatorPublishes(int delaySeconds)
+      throws IOException {
+    Cancellable stall = cluster.stallMirror();
+    SimulatedProcess coordinator = cluster.awaitActiveCoordinator();
+    cluster.getCoordinatorNames().stream()
+        .filter(name -> !name.equals(coordinator.getName()))
+        .forEach(name -> cluster.getProcess(name).crash());
+    Cancellable syncFault = failMirrorLogs();
+    cluster.getProcess(table.findOwner("a")).crash();
+    cluster.runUntilProbe("recovery.death-durable");
+    cluster
+        .getHdfs()
+        .addFaultInjector(
+            (process, operation, path) ->
+                coordinator.equals(process) && path.startsWith("/catalog")
+                    ? FileFault.FAIL_BEFORE
+                    : null);
+    CompletableFuture<Void> put = table.startPut("b", "value");
+    coordinator.schedule(Duration.ofSeconds(delaySeconds), syncFault::cancel);
+
+    CatalogRestorer.Plan plan = runRestore(EVIDENCE);
+    simulation.runFor(Duration.ofSeconds(8));
+
+    assertThat(plan.keepsAllEdits()).isTrue();
+    assertThat(put.isDone()).isEqualTo(delaySeconds == 1);
+    stopNodes();
+    stall.cancel();
+    cluster.startStoppedNodes();
+    simulation.await(put);
     table.verifyRows();
   }
 
@@ -646,12 +761,14 @@ final class CatalogRestoreTest {
     assertThat(runRestore("/lost+found/2", copy).keepsAllEdits()).isFalse();
   }
 
-  private void failMirrorLogs() {
-    cluster
+  private Cancellable failMirrorLogs() {
+    return cluster
         .getHdfs()
         .addFaultInjector(
             (process, operation, path) ->
-                path.startsWith("/mirror-log/") && operation == FileOperation.CREATE_FILE
+                path.startsWith("/mirror-log/")
+                        && (operation == FileOperation.CREATE_FILE
+                            || operation == FileOperation.SYNC)
                     ? FileFault.FAIL_BEFORE
                     : null);
   }

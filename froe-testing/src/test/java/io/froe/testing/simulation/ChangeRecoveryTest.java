@@ -487,6 +487,7 @@ class ChangeRecoveryTest extends StandbyTestBase {
     cluster.getNodeNames().forEach(name -> cluster.getProcess(name).crash());
     if (losesMirror) {
       store.delete("/mirror");
+      store.delete("/mirror-log");
     }
 
     SimulatedProcess tool = simulation.createProcess("tool");
