@@ -4,8 +4,14 @@
 
 **Symptom.** An owner crashes while its ready standby has not synced its own log for over 2 s. The whole log is split, although the standby stays live and keeps its state.
 
-**Cause.** `ServerPool.indexStandbys` indexes only candidates for assignment, which excludes such a server. `ReplayPreparer` then demands the log from its start. A late heartbeat or a stalled scratch disk has the same effect.
+**Cause.** `ServerPool.indexStandbys` indexed only candidates for assignment, which excluded such a server. `ReplayPreparer` then demanded the log from its start. A late heartbeat had the same effect.
 
-**Open, and untried.** The prediction could keep that standby, and the recovery wait briefly for it or fetch its state.
+**Fix.** The prediction keeps such a standby, and its ranges wait for it for 2 to 5 s, by the size of the log. Other ranges do not wait. A scratch disk that has stalled for 5 s still excludes a standby, because its state is on that disk.
 
-**Test.** `StalledStandbyTest.splitsOnlyTheEndOfTheLogAfterAStallOfThreeSeconds`, expected to fail.
+The same list of waiting ranges serves a new coordinator, which assigned nothing until the slowest server had reconnected, or 2.5 s had passed.
+
+**What failed.** A least wait of 1 s was too short: after a stall, a writer's next attempt comes up to 1 s later, and its next heartbeat 0.5 s after that.
+
+**Tests.** `StalledStandbyTest`.
+
+**Cost.** If the standby neither recovers nor is fenced, its ranges heal up to 5 s later.

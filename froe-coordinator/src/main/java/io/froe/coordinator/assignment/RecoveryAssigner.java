@@ -1,5 +1,8 @@
 package io.froe.coordinator.assignment;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Comparators;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.MultimapBuilder;
@@ -26,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Gives the ranges of a dead server new owners (recovery step 4): their standbys, and for the
@@ -41,6 +45,11 @@ public final class RecoveryAssigner implements CatalogListener {
   /** A standby gets its ranges at once, and opens this many within a few heartbeats. */
   private static final int MAX_STANDBY_RANGE_COUNT = 20_000;
 
+  /** The wait for a stalled standby grows with the log, like the cold recovery that it avoids. */
+  private static final Duration MIN_STANDBY_WAIT = Duration.ofSeconds(2);
+
+  private static final Duration STANDBY_WAIT_PER_BYTE = Duration.ofNanos(100);
+
   private final Environment environment;
   private final CatalogLog log;
   private final Catalog catalog;
@@ -51,6 +60,8 @@ public final class RecoveryAssigner implements CatalogListener {
   private final Set<Long> waitingRangeIds = new HashSet<>();
   // Oldest first.
   private final Deque<Request> delayedRequests = new ArrayDeque<>();
+  // The ranges whose standbys have yet to report to this term, or to end a stall.
+  private final List<Request> standbyRequests = new ArrayList<>();
   // The ranges that have no standby and wait for a server with capacity, oldest first.
   private final Deque<Backlog> backlogs = new ArrayDeque<>();
   private boolean isRetryScheduled;
@@ -113,22 +124,73 @@ public final class RecoveryAssigner implements CatalogListener {
   }
 
   private boolean shouldDelay(Request request) {
-    // The table of a waiting range may have been deleted.
-    return request.rangeIds.stream().anyMatch(rangeId -> catalog.findRange(rangeId) != null)
-        && pool.shouldDelayAssignment(request.startNanos);
+    return hasRanges(request) && pool.isAwaitingArrivals(request.startNanos);
+  }
+
+  /** The table of a waiting range may have been deleted. */
+  private boolean hasRanges(Request request) {
+    return request.rangeIds.stream().anyMatch(rangeId -> catalog.findRange(rangeId) != null);
   }
 
   private void assignRanges(Request request) {
     CatalogServer deadServer = request.deadServer;
+    if (!hasRanges(request)) {
+      return;
+    }
+    StandbyChoice standbys = pool.indexStandbys(deadServer.getIncarnation());
+    boolean delaysAll = pool.shouldDelayAssignment(request.startNanos);
+    // A cold start has no standbys, so its retries visit no range.
+    if (delaysAll && !standbys.hasAvailableStandby()) {
+      environment.reachProbe("assignment.delayed");
+      standbyRequests.add(request);
+      return;
+    }
     List<RangeDescriptor> ranges =
         new ArrayList<>(
             request.rangeIds.stream().map(catalog::findRange).filter(Objects::nonNull).toList());
-    request.rangeIds.forEach(waitingRangeIds::remove);
-    assignToStandbys(deadServer, ranges);
+    assignToStandbys(standbys, ranges);
+    boolean awaitsStandbys =
+        environment.getMonotonicNanos() - request.startNanos
+            < computeStandbyWait(deadServer).toNanos();
+    Map<Boolean, List<RangeDescriptor>> rangesByDelay =
+        ranges.stream()
+            .collect(
+                Collectors.partitioningBy(
+                    range -> delaysAll || (awaitsStandbys && hasStalledStandby(standbys, range))));
+    List<RangeDescriptor> delayedRanges = requireNonNull(rangesByDelay.get(true));
+    if (!delayedRanges.isEmpty()) {
+      environment.reachProbe(delaysAll ? "assignment.delayed" : "assignment.standby-awaited");
+      standbyRequests.add(
+          new Request(
+              deadServer,
+              delayedRanges.stream().map(RangeDescriptor::getId).toList(),
+              request.startNanos));
+    }
+    addBacklog(deadServer, new ArrayList<>(requireNonNull(rangesByDelay.get(false))));
+  }
+
+  private static boolean hasStalledStandby(StandbyChoice standbys, RangeDescriptor range) {
+    long epoch = getNewestLog(range).getEpoch();
+    return standbys.findAvailableStandby(range, epoch).isEmpty()
+        && standbys.findExpectedStandby(range, epoch).isPresent();
+  }
+
+  private static Duration computeStandbyWait(CatalogServer deadServer) {
+    return Comparators.min(
+        ServerPool.MAX_STANDBY_WAIT,
+        MIN_STANDBY_WAIT.plus(STANDBY_WAIT_PER_BYTE.multipliedBy(sumLogBytes(deadServer))));
+  }
+
+  private static long sumLogBytes(CatalogServer deadServer) {
+    return deadServer.getDeath().getLog().getExtentsList().stream()
+        .mapToLong(LogExtent::getUncompressedLength)
+        .sum();
+  }
+
+  private void addBacklog(CatalogServer deadServer, List<RangeDescriptor> ranges) {
     if (!ranges.isEmpty()) {
       ranges.sort(Comparator.comparingLong(range -> getNewestLog(range).getEpoch()));
       Deque<Long> rangeIds = new ArrayDeque<>(Lists.transform(ranges, RangeDescriptor::getId));
-      waitingRangeIds.addAll(rangeIds);
       backlogs.add(new Backlog(deadServer, rangeIds, environment.getMonotonicNanos()));
       assignBacklogs(/* isRefill= */ false);
     }
@@ -169,18 +231,18 @@ public final class RecoveryAssigner implements CatalogListener {
   }
 
   /** Assigns the ranges that have a standby, and removes them from {@code ranges}. */
-  private void assignToStandbys(CatalogServer deadServer, List<RangeDescriptor> ranges) {
-    StandbyIndex standbys = pool.indexStandbys(deadServer.getIncarnation());
+  private void assignToStandbys(StandbyChoice standbys, List<RangeDescriptor> ranges) {
     ListMultimap<Long, Long> rangeIdsByStandby =
         MultimapBuilder.treeKeys().arrayListValues().build();
     for (RangeDescriptor range : ranges) {
       standbys
-          .findCoveringStandby(range, getNewestLog(range).getEpoch())
+          .findAvailableStandby(range, getNewestLog(range).getEpoch())
           .filter(
               standby ->
                   rangeIdsByStandby.get(standby.incarnation()).size() < MAX_STANDBY_RANGE_COUNT)
           .ifPresent(standby -> rangeIdsByStandby.put(standby.incarnation(), range.getId()));
     }
+    rangeIdsByStandby.values().forEach(waitingRangeIds::remove);
     for (long standby : rangeIdsByStandby.keySet()) {
       Assigner.appendAssignment(log, standby, rangeIdsByStandby.get(standby));
     }
@@ -188,7 +250,8 @@ public final class RecoveryAssigner implements CatalogListener {
   }
 
   private void scheduleRetry() {
-    if (!isRetryScheduled && !(delayedRequests.isEmpty() && backlogs.isEmpty())) {
+    if (!isRetryScheduled
+        && !(delayedRequests.isEmpty() && standbyRequests.isEmpty() && backlogs.isEmpty())) {
       isRetryScheduled = true;
       log.getLoop().schedule(Assigner.RETRY_DELAY, this::runRetries);
     }
@@ -198,6 +261,9 @@ public final class RecoveryAssigner implements CatalogListener {
   private void runRetries() {
     isRetryScheduled = false;
     assignBacklogs(/* isRefill= */ true);
+    List<Request> requests = List.copyOf(standbyRequests);
+    standbyRequests.clear();
+    requests.forEach(this::assignRanges);
     while (!delayedRequests.isEmpty() && !shouldDelay(delayedRequests.element())) {
       assignRanges(delayedRequests.remove());
     }
@@ -251,10 +317,7 @@ public final class RecoveryAssigner implements CatalogListener {
    * survivors would be idle, and they are not when many logs are recovered at once.
    */
   private int chooseGroupSize(CatalogServer deadServer, int survivorCount) {
-    long logBytes =
-        deadServer.getDeath().getLog().getExtentsList().stream()
-            .mapToLong(LogExtent::getUncompressedLength)
-            .sum();
+    long logBytes = sumLogBytes(deadServer);
     long logCount =
         catalog.getServers().stream().filter(each -> !each.isLive() && !each.isRetired()).count();
     long size =

@@ -1,5 +1,8 @@
 package io.froe.coordinator.assignment;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Suppliers;
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogListener;
 import io.froe.coordinator.catalog.CatalogServer;
@@ -13,6 +16,7 @@ import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,6 +38,9 @@ public final class ServerPool implements CatalogListener, SessionListener {
 
   /** About the time that a cold recovery on another server takes. */
   private static final Duration MAX_SCRATCH_STALL = Duration.ofSeconds(5);
+
+  /** For the same reason, a standby that is late or stalled for this much longer counts as lost. */
+  static final Duration MAX_STANDBY_WAIT = MAX_SCRATCH_STALL;
 
   /** Assignment waits while fewer than one in this many expected servers are connected. */
   private static final int MIN_CONNECTED_DIVISOR = 3;
@@ -65,6 +72,11 @@ public final class ServerPool implements CatalogListener, SessionListener {
 
   /** Returns the connected servers that may keep ranges, report on time and can write. */
   public List<CatalogServer> getHealthyServers() {
+    return selectResponsiveServers(Duration.ZERO);
+  }
+
+  /** {@code tolerance} extends the limits on the age of a heartbeat and of a log's stall. */
+  private List<CatalogServer> selectResponsiveServers(Duration tolerance) {
     long now = environment.getMonotonicNanos();
     // A backlog on the event loop makes every session look late, so lateness is relative.
     long[] ages =
@@ -73,13 +85,16 @@ public final class ServerPool implements CatalogListener, SessionListener {
             .sorted()
             .toArray();
     long medianAge = ages.length == 0 ? 0 : ages[(ages.length - 1) / 2];
-    long maxAge = Math.max(MISSED_HEARTBEAT_COUNT * heartbeatNanos, 2 * medianAge + heartbeatNanos);
+    long maxAge =
+        Math.max(MISSED_HEARTBEAT_COUNT * heartbeatNanos, 2 * medianAge + heartbeatNanos)
+            + tolerance.toNanos();
+    long maxLogStallMillis = MAX_LOG_STALL.plus(tolerance).toMillis();
     return selectServers(
         session ->
             !shouldDrain(session.getServer())
                 && now - session.getLastMessageNanos() <= maxAge
                 && session.getHeartbeat().getScratchStallMillis() <= MAX_SCRATCH_STALL.toMillis()
-                && session.getHeartbeat().getLogStallMillis() <= MAX_LOG_STALL.toMillis());
+                && session.getHeartbeat().getLogStallMillis() <= maxLogStallMillis);
   }
 
   /** Such a server rejects tokens, and may expire cells early. */
@@ -155,15 +170,19 @@ public final class ServerPool implements CatalogListener, SessionListener {
     return servers.isEmpty() ? selectServers(session -> true) : servers;
   }
 
-  /** Returns the standbys, among the candidates, of the ranges of {@code owner}. */
-  public StandbyIndex indexStandbys(long owner) {
-    Map<Long, Heartbeat> heartbeats = sessions.getHeartbeats();
-    heartbeats
-        .keySet()
-        .retainAll(
-            getCandidates().stream()
-                .map(CatalogServer::getIncarnation)
-                .collect(Collectors.toSet()));
+  /** Returns the standbys of the ranges of {@code owner}. */
+  public StandbyChoice indexStandbys(long owner) {
+    return new StandbyChoice(
+        indexStandbys(owner, getCandidates()),
+        Suppliers.memoize(() -> indexStandbys(owner, selectResponsiveServers(MAX_STANDBY_WAIT))));
+  }
+
+  private StandbyIndex indexStandbys(long owner, List<CatalogServer> servers) {
+    Map<Long, Heartbeat> heartbeats = new LinkedHashMap<>();
+    for (CatalogServer server : servers) {
+      long incarnation = server.getIncarnation();
+      heartbeats.put(incarnation, requireNonNull(sessions.findSession(incarnation)).getHeartbeat());
+    }
     return new StandbyIndex(heartbeats, other -> other == owner);
   }
 
@@ -185,6 +204,15 @@ public final class ServerPool implements CatalogListener, SessionListener {
 
   /** Returns whether ranges that have been unassigned since {@code sinceNanos} should wait. */
   boolean shouldDelayAssignment(long sinceNanos) {
+    if (isAwaitingArrivals(sinceNanos) || isReconnecting()) {
+      return true;
+    }
+    isColdStart = false;
+    return false;
+  }
+
+  /** Returns whether they should wait even for a standby that has reported. */
+  boolean isAwaitingArrivals(long sinceNanos) {
     long lastFenceMicros =
         catalog.getServers().stream()
             .filter(server -> !server.isLive() && !server.isRetired())
@@ -202,11 +230,7 @@ public final class ServerPool implements CatalogListener, SessionListener {
             : TimeUnit.MICROSECONDS.toNanos(environment.getWallMicros() - lastFenceMicros);
     long waitedNanos = Math.max(now - sinceNanos, fencedNanos);
     boolean mayStillArrive = Math.min(now - lastArrivalNanos, waitedNanos) < startupWaitNanos;
-    if (connectedCount == 0 || isReconnecting() || (isMostMissing && mayStillArrive)) {
-      return true;
-    }
-    isColdStart = false;
-    return false;
+    return connectedCount == 0 || (isMostMissing && mayStillArrive);
   }
 
   @Override

@@ -44,6 +44,10 @@ public final class StandbyIndex {
         });
   }
 
+  boolean isEmpty() {
+    return standbysByEpoch.isEmpty();
+  }
+
   /** Returns a standby to which the owner still sends edits: during a move, a ready one. */
   public Optional<Standby> findCurrentStandby(RangeDescriptor range, Heartbeat ownerHeartbeat) {
     long epoch = range.getEpoch();

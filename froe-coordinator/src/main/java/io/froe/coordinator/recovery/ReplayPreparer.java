@@ -1,6 +1,7 @@
 package io.froe.coordinator.recovery;
 
 import io.froe.coordinator.assignment.ServerPool;
+import io.froe.coordinator.assignment.StandbyChoice;
 import io.froe.coordinator.assignment.StandbyIndex;
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogServer;
@@ -45,7 +46,7 @@ public final class ReplayPreparer {
    */
   void prepareReplays(CatalogServer server, @Nullable SealedLog sealedLog) {
     long incarnation = server.getIncarnation();
-    StandbyIndex standbys = pool.indexStandbys(incarnation);
+    StandbyChoice standbys = pool.indexStandbys(incarnation);
     boolean isReconnecting = pool.isReconnecting();
     Map<Long, LogPosition> startsByEpoch = new HashMap<>();
     Set<Long> streamedEpochs = new HashSet<>();
@@ -56,7 +57,7 @@ public final class ReplayPreparer {
         streamedEpochs.add(range.getEpoch());
       }
       StandbyIndex.Standby standby =
-          standbys.findCoveringStandby(range, range.getEpoch()).orElse(null);
+          standbys.findExpectedStandby(range, range.getEpoch()).orElse(null);
       if (standby != null || !isReconnecting) {
         startsByEpoch.put(
             range.getEpoch(), standby == null ? LogPositions.START : standby.position());
