@@ -44,6 +44,11 @@ public final class Publisher implements CatalogListener, SessionListener {
   private static final int MAX_QUEUED_MESSAGE_COUNT = 20_000;
   private static final Duration CLOCK_CHECK_INTERVAL = Duration.ofMillis(200);
 
+  private static final int UNPACED_SESSION_COUNT = 16;
+
+  /** About the time that a message takes to build and send. */
+  private static final Duration BROADCAST_PAUSE_PER_SESSION = Duration.ofNanos(100_000);
+
   private final ClockQuorum clockQuorum;
   private final ClusterTime time;
   private final ClusterVersion clusterVersion;
@@ -55,6 +60,9 @@ public final class Publisher implements CatalogListener, SessionListener {
   private final Map<Long, Directive> directivesByRangeId = new HashMap<>();
   private final Set<ServerSession> changedSessions = new LinkedHashSet<>();
   private long publishedRoutingIndex;
+  // Every session has, or will receive, the routing at this index.
+  private long broadcastRoutingIndex;
+  private boolean isBroadcastPaused;
   private List<Long> excludedStandbys = List.of();
 
   private List<String> suspendedTableNames = List.of();
@@ -199,10 +207,9 @@ public final class Publisher implements CatalogListener, SessionListener {
     if (queuedMessageCount >= MAX_QUEUED_MESSAGE_COUNT) {
       return;
     }
-    RoutingHistory history = catalog.getRoutingHistory();
-    if (history.getLastChangeIndex() > publishedRoutingIndex) {
-      publishedRoutingIndex = history.getLastChangeIndex();
-      changedSessions.addAll(sessions.getSessions());
+    publishedRoutingIndex = catalog.getRoutingHistory().getLastChangeIndex();
+    if (publishedRoutingIndex > broadcastRoutingIndex && !isBroadcastPaused) {
+      broadcastRoutes();
     }
     Map<Long, UnknownFieldSet> updatesByBaseIndex = new HashMap<>();
     for (ServerSession session : changedSessions) {
@@ -224,6 +231,28 @@ public final class Publisher implements CatalogListener, SessionListener {
     }
     changedSessions.clear();
     needsHeartbeats = false;
+  }
+
+  /**
+   * In a rack's loss, each death would cost one message to every server, and the next assignment
+   * would queue behind those. So the servers that need only routes get them in rounds.
+   */
+  private void broadcastRoutes() {
+    broadcastRoutingIndex = publishedRoutingIndex;
+    sessions.getSessions().stream()
+        .filter(session -> session.routingIndex < publishedRoutingIndex)
+        .forEach(changedSessions::add);
+    int pacedCount = sessions.getSessions().size() - UNPACED_SESSION_COUNT;
+    if (pacedCount > 0) {
+      isBroadcastPaused = true;
+      log.getLoop()
+          .schedule(
+              BROADCAST_PAUSE_PER_SESSION.multipliedBy(pacedCount),
+              () -> {
+                isBroadcastPaused = false;
+                log.openBatch();
+              });
+    }
   }
 
   private void sendMessage(ServerSession session, CoordinatorMessage.Builder message) {

@@ -13,10 +13,12 @@ import io.froe.protocol.SplitTask;
 import io.froe.protocol.TaskOutput;
 import java.math.RoundingMode;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
@@ -33,6 +35,9 @@ final class LogSplit {
   private static final long MAX_TAIL_SPAN_LENGTH = 2 << 20;
 
   final SplitDemand demand = new SplitDemand();
+
+  /** The incarnations of the workers that may hold an output. */
+  final Set<Long> workers = new HashSet<>();
 
   private final long incarnation;
   private final long listId;

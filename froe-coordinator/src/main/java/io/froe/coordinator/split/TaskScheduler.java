@@ -126,8 +126,13 @@ final class TaskScheduler {
     LogSplit log = logs.remove(incarnation);
     if (log != null) {
       log.getTasks().forEach(this::cancelTask);
-      // Each worker claims again with its current list of held logs.
-      claims.getPolls().forEach(claim -> answerClaim(claim, ClaimTasksResponse.newBuilder()));
+      // A worker may have stored an output since its claim, and then claims again with that log.
+      claims.getPolls().stream()
+          .filter(
+              claim ->
+                  log.workers.contains(claim.request.getWorker().getIncarnation())
+                      || claim.request.getHeldLogsList().contains(incarnation))
+          .forEach(claim -> answerClaim(claim, ClaimTasksResponse.newBuilder()));
     }
   }
 
@@ -181,7 +186,10 @@ final class TaskScheduler {
       LogSplit log = logs.get(incarnation);
       if (log != null) {
         log.addOutput(output);
-        finishCoveredTasks(log, output.getSpan(), worker);
+        log.workers.add(worker);
+        if (finishCoveredTasks(log, output.getSpan(), worker) && log.isFinished()) {
+          finishSplit(output.getSpan().getIncarnation(), log);
+        }
       }
     }
     request.getFailuresList().forEach(failure -> recordFailure(worker, failure));
@@ -204,7 +212,13 @@ final class TaskScheduler {
                 .setError(request.getError())
                 .build());
     addDemand(request.getIncarnation(), request.getStartPositionsMap());
-    watchRounds.requestRound();
+    LogSplit log = logs.get(request.getIncarnation());
+    if (log != null && log.isFinished()) {
+      answerWatchIfChanged(watch);
+    }
+    if (!watch.response.isDone()) {
+      watchRounds.requestRound();
+    }
     return watch.response;
   }
 
@@ -261,19 +275,27 @@ final class TaskScheduler {
     queuedTasks.setState(task, State.CANCELLED);
   }
 
-  private void finishCoveredTasks(LogSplit log, LogSpan span, long worker) {
+  /** Returns whether any task has finished. */
+  private boolean finishCoveredTasks(LogSplit log, LogSpan span, long worker) {
     RangeSet<Long> coverage = log.getCoverage(span);
+    boolean hasFinishedTask = false;
     for (Task task : log.getExtentTasks(span)) {
       if (task.state != State.FINISHED && coverage.encloses(LogSplit.toRange(task.span))) {
         queuedTasks.setState(task, State.FINISHED);
         task.recordEnd(worker, environment.getWallMicros());
         task.error = "";
-        if (queuedTasks.isEmpty() && log.isFinished()) {
-          logger.info(
-              "Split the log of incarnation={}: {}", span.getIncarnation(), log.getProgress());
-        }
+        hasFinishedTask = true;
       }
     }
+    return hasFinishedTask;
+  }
+
+  /** No later output could join these answers, so they wait for no round. */
+  private void finishSplit(long incarnation, LogSplit log) {
+    watches.getPolls().stream()
+        .filter(watch -> watch.request.getIncarnation() == incarnation)
+        .forEach(this::answerWatchIfChanged);
+    logger.info("Split the log of incarnation={}: {}", incarnation, log.getProgress());
   }
 
   private void removeOutputs(LogSplit log, Predicate<TaskOutput> condition) {
@@ -379,6 +401,7 @@ final class TaskScheduler {
     Task task = queuedTasks.findTask(worker, requiresLocality ? host : null, nowNanos);
     if (task != null) {
       queuedTasks.setState(task, State.CLAIMED);
+      task.log.workers.add(worker);
       task.recordClaim(address, environment.getWallMicros());
       environment.getMeterRegistry().counter("froe.split.claims").increment();
       environment.reachProbe("split.task-claimed");

@@ -315,6 +315,36 @@ class TaskSchedulerTest {
     assertThat(answerCount).isLessThanOrEqualTo(5 * watches.size());
   }
 
+  @Test
+  void answersManyWatchesOfAFinishedSplitWithoutARound() {
+    registerWorkers(1);
+    sealLog(createExtent("a", 100));
+    LogSpan span = getSpans(startClaim(1, 1)).get(0);
+    List<CompletableFuture<WatchOutputsResponse>> watches = new ArrayList<>();
+    for (int owner = 0; owner < 500; owner++) {
+      watches.add(startWatch(WatchOutputsResponse.getDefaultInstance()));
+    }
+
+    reportOutput(1, span);
+    watches.add(startWatch(WatchOutputsResponse.getDefaultInstance()));
+
+    assertThat(watches).allMatch(watch -> watch.isDone() && watch.join().getOutputsCount() == 1);
+  }
+
+  @Test
+  void endsOnlyTheClaimsOfARemovedLogsWorkers() {
+    registerWorkers(1, 2);
+    sealLog(createExtent("a", 100));
+    assertThat(getSpans(startClaim(1, 1))).hasSize(1);
+    CompletableFuture<ClaimTasksResponse> workerClaim = startClaim(1, 1);
+    CompletableFuture<ClaimTasksResponse> otherClaim = startClaim(2, 1);
+
+    scheduler.removeLog(LOG);
+
+    assertThat(workerClaim).isCompleted();
+    assertThat(otherClaim).isNotDone();
+  }
+
   private void sealLog(LogExtent... extents) {
     scheduler.setSealedLog(
         LOG, SealedLog.newBuilder().addAllExtents(List.of(extents)).build(), COUNTERS);

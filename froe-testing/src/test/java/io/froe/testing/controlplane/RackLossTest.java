@@ -65,12 +65,12 @@ final class RackLossTest {
       assertThat(taskCount).isGreaterThanOrEqualTo((LOG_FILES_PER_SERVER - 1) * RACK_SIZE);
       assertThat(counts.get("catalogRecords")).isLessThan(rangeCount + 20 * RACK_SIZE);
       assertThat(counts.get("commits")).isEqualTo(rangeCount);
-      // Each retired log ends the long poll of every worker, which then deletes its outputs.
-      assertThat(counts.get("claims")).isLessThan(2 * taskCount + (RACK_SIZE + 1L) * serverCount);
+      // A retired log ends the long polls of its own workers, which then delete their outputs.
+      assertThat(counts.get("claims")).isLessThan(2 * taskCount + serverCount);
       assertThat(counts.get("reports")).isLessThanOrEqualTo(taskCount);
       assertThat(counts.get("watches")).isLessThan(8 * taskCount);
       assertThat(counts.get("nameNodeCalls")).isLessThan(12 * taskCount);
-      assertThat(counts.get("sessionMessages")).isLessThanOrEqualTo(2L * RACK_SIZE * serverCount);
+      assertThat(counts.get("sessionMessages")).isLessThanOrEqualTo(8L * serverCount);
       assertThat(counts.get("sessionBytes") / serverCount).isLessThan(3 * rangeCount * ROUTE_BYTES);
 
       checkTakeover(cluster, serverCount);
