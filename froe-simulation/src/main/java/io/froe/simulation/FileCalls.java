@@ -72,6 +72,17 @@ final class FileCalls {
     return Failures.joinFuture(response);
   }
 
+  /** Blocks for successive calls that have no effect, if the NameNode has costs. */
+  void awaitNameNodeCalls(String path, NameNodeCall... nameNodeCalls) {
+    if (process != null && hdfs.getNameNode().hasCosts()) {
+      for (NameNodeCall call : nameNodeCalls) {
+        simulation.writeTrace(() -> call + " " + path);
+        waitNanos(Math.max(0, hdfs.getRemainingFailoverNanos()) + drawLatency());
+        waitNanos(hdfs.getNameNode().enqueueCall(call.isEdit()) + drawLatency());
+      }
+    }
+  }
+
   /** Blocks for the breakpoints and the delay of a call that travels on another connection. */
   @Nullable FileFault awaitDispatch(FileOperation operation, String path) {
     FileFault fault = process == null ? null : chooseFault(process, operation, path);
@@ -146,10 +157,14 @@ final class FileCalls {
     } catch (IOException e) {
       respond = () -> response.completeExceptionally(e);
     }
+    // The writer of a file makes the calls of its close.
+    boolean isCharged = operation.needsNameNode() && operation != FileOperation.CLOSE;
+    long delay =
+        drawLatency() + (isCharged ? hdfs.getNameNode().enqueueCall(operation.isEdit()) : 0);
     if (isResponseLost) {
-      failLater(response, drawLatency(), "injected loss of the response", operation, path);
+      failLater(response, delay, "injected loss of the response", operation, path);
     } else {
-      simulation.scheduler.scheduleCallback(null, drawLatency(), respond);
+      simulation.scheduler.scheduleCallback(null, delay, respond);
     }
   }
 

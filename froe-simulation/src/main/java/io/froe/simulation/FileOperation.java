@@ -19,6 +19,11 @@ public enum FileOperation {
   /** A read or an inspection of one replica of a segment. */
   SEGMENT_REQUEST;
 
+  /** Whether the NameNode syncs an edit for it. */
+  boolean isEdit() {
+    return this == CREATE_DIRECTORIES || this == CREATE_FILE || this == RENAME || this == DELETE;
+  }
+
   boolean needsNameNode() {
     return this != SYNC && this != READ && this != FENCE_REPLICA && this != SEGMENT_REQUEST;
   }

@@ -33,7 +33,7 @@ final class Namespace {
   StoredFile createFile(String path) throws IOException {
     checkCreatable(path);
     StoredFile file = new StoredFile(false);
-    filesByPath.put(path, file);
+    putFile(path, file);
     return file;
   }
 
@@ -77,12 +77,16 @@ final class Namespace {
     checkCreatable(destination);
     checkArgument(!destination.startsWith(source + "/"), "%s is under %s", destination, source);
     removeTree(source)
-        .forEach(
-            (path, file) -> filesByPath.put(destination + path.substring(source.length()), file));
+        .forEach((path, file) -> putFile(destination + path.substring(source.length()), file));
   }
 
   void delete(String path) {
     removeTree(path).values().forEach(file -> file.isDeleted = true);
+  }
+
+  private void putFile(String path, StoredFile file) {
+    file.path = path;
+    filesByPath.put(path, file);
   }
 
   private SortedMap<String, StoredFile> removeTree(String path) {

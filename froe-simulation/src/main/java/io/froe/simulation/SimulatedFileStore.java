@@ -46,6 +46,7 @@ final class SimulatedFileStore implements FileStore {
           namespace.createDirectories(path);
           return true;
         });
+    calls.awaitNameNodeCalls(path, NameNodeCall.SET_TIMES);
   }
 
   @Override
@@ -138,6 +139,7 @@ final class SimulatedFileStore implements FileStore {
 
   @Override
   public List<LogReplica> listLogReplicas(String path) throws IOException {
+    calls.awaitNameNodeCalls(path, NameNodeCall.GET_ATTRIBUTES);
     return calls.call(
         FileOperation.GET_REPLICAS,
         path,

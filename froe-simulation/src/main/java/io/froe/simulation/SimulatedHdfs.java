@@ -45,6 +45,7 @@ public final class SimulatedHdfs {
   final Namespace namespace = new Namespace();
   final List<FileBreakpoint> breakpoints = new ArrayList<>();
   final SimulatedSegments segments = new SimulatedSegments(this);
+  private final SimulatedNameNode nameNode;
   private final SimulatedProcess directClient;
   private final List<StorageNode> nodes = new ArrayList<>();
   private final List<FaultInjector> injectors = new CopyOnWriteArrayList<>();
@@ -73,6 +74,7 @@ public final class SimulatedHdfs {
   /** Starts the name of each DataNode's host with {@code hostPrefix}. */
   public SimulatedHdfs(Simulation simulation, String hostPrefix, int nodeCount, int rackCount) {
     this.simulation = simulation;
+    nameNode = new SimulatedNameNode(simulation);
     directClient =
         simulation.createProcess("direct-client", "direct-client", new SplittableRandom(0));
     for (int index = 0; index < nodeCount; index++) {
@@ -106,6 +108,10 @@ public final class SimulatedHdfs {
       namespace.filesByPath.putAll(savedFiles);
       restoreId = restoreTimeMillis;
     };
+  }
+
+  public SimulatedNameNode getNameNode() {
+    return nameNode;
   }
 
   public List<StorageNode> getNodes() {

@@ -4,6 +4,7 @@ import io.froe.runtime.Cancellable;
 import io.froe.transport.Transport;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerMethodDefinition;
+import io.grpc.ServerServiceDefinition;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -70,6 +71,11 @@ public final class SimulatedNetwork {
     process.addCrashListener(
         () -> List.copyOf(openCalls).forEach(call -> call.handleCrash(process)));
     return new SimulatedTransport(this, process);
+  }
+
+  /** Adds {@code service} to the later listeners of a result of {@link #connect}. */
+  public void addService(Transport transport, ServerServiceDefinition service) {
+    ((SimulatedTransport) transport).addedServices.add(service);
   }
 
   public void setMessageObserver(MessageObserver observer) {

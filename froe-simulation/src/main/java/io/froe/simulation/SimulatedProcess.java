@@ -1,5 +1,7 @@
 package io.froe.simulation;
 
+import static com.google.common.base.Preconditions.checkNotNull;
+
 import io.froe.runtime.Cancellable;
 import io.froe.runtime.ClusterVersion;
 import io.froe.runtime.Environment;
@@ -8,10 +10,10 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Queue;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +35,7 @@ public final class SimulatedProcess implements Environment {
   private final List<Scheduler.Event> deferredEvents = new ArrayList<>();
   private final List<Runnable> deferredActions = new ArrayList<>();
   private final List<Runnable> crashListeners = new ArrayList<>();
+  private final Map<String, SimulatedExecutor> executorsByName = new HashMap<>();
   private MeterRegistry meterRegistry = new CompositeMeterRegistry();
   private ClusterVersion clusterVersion = new ClusterVersion();
   private int processorCount = 2;
@@ -184,7 +187,14 @@ public final class SimulatedProcess implements Environment {
 
   @Override
   public Executor createExecutor(String executorName, int threadCount) {
-    return new Pool(threadCount);
+    SimulatedExecutor executor = new SimulatedExecutor(this, threadCount);
+    executorsByName.put(executorName, executor);
+    return executor;
+  }
+
+  /** Returns the last executor that was created with {@code executorName}. */
+  public SimulatedExecutor getExecutor(String executorName) {
+    return checkNotNull(executorsByName.get(executorName), "no executorName=%s", executorName);
   }
 
   @Override
@@ -357,43 +367,6 @@ public final class SimulatedProcess implements Environment {
     @Override
     public void cancel() {
       isCancelled = true;
-    }
-  }
-
-  /** Each worker takes the head of the queue, so tasks start in submission order. */
-  private final class Pool implements Executor {
-    private final int threadCount;
-    private final Queue<Runnable> queue = new ArrayDeque<>();
-    private int startingCount;
-    private int runningCount;
-
-    Pool(int threadCount) {
-      this.threadCount = threadCount;
-    }
-
-    @Override
-    public void execute(Runnable task) {
-      queue.add(task);
-      startWorker();
-    }
-
-    private void startWorker() {
-      if (startingCount < queue.size() && startingCount + runningCount < threadCount) {
-        startingCount++;
-        scheduler.scheduleTask(
-            SimulatedProcess.this, simulation.drawSchedulingDelayNanos(), this::runNextTask);
-      }
-    }
-
-    private void runNextTask() {
-      startingCount--;
-      runningCount++;
-      try {
-        queue.remove().run();
-      } finally {
-        runningCount--;
-        startWorker();
-      }
     }
   }
 }

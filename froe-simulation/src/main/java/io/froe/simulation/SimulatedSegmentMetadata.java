@@ -95,6 +95,7 @@ final class SimulatedSegmentMetadata implements SegmentMetadata {
 
   @Override
   public boolean isDeclaredLost(String nodeId) {
+    calls.awaitNameNodeCalls(nodeId, NameNodeCall.GET_ATTRIBUTES);
     return hdfs.getNodes().stream().anyMatch(node -> node.isDeclaredLost(nodeId));
   }
 
@@ -171,6 +172,7 @@ final class SimulatedSegmentMetadata implements SegmentMetadata {
           hdfs.namespace.rename(source, destination);
           return replacement;
         });
+    calls.awaitNameNodeCalls(destination, NameNodeCall.SET_TIMES);
   }
 
   /** No writer shares a host with a simulated DataNode. */

@@ -25,6 +25,10 @@ final class SimulatedSegments {
   }
 
   private Optional<String> findPath(SimulatedSegment segment) {
+    if (hdfs.namespace.filesByPath.get(segment.marker.path) == segment.marker) {
+      return Optional.of(segment.marker.path);
+    }
+    // A restore of the namespace can undo a rename.
     return hdfs.namespace.filesByPath.entrySet().stream()
         .filter(entry -> entry.getValue() == segment.marker)
         .map(Map.Entry::getKey)

@@ -2,6 +2,7 @@ package io.froe.simulation;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.collect.Iterables;
 import io.froe.rpc.server.lease.CallerConfirmer;
 import io.froe.runtime.network.PortState;
 import io.froe.transport.BulkStreams;
@@ -16,6 +17,7 @@ import io.grpc.ServerMethodDefinition;
 import io.grpc.ServerServiceDefinition;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 /** The transport of one process on a {@link SimulatedNetwork}. */
 final class SimulatedTransport implements Transport {
   final SimulatedProcess process;
+  final List<ServerServiceDefinition> addedServices = new ArrayList<>();
   private final SimulatedNetwork network;
   private final Map<String, Channel> channelsByEndpoint = new HashMap<>();
   private final Deadline.Ticker ticker;
@@ -52,7 +55,7 @@ final class SimulatedTransport implements Transport {
     }
     Map<String, ServerMethodDefinition<?, ?>> methods = new HashMap<>();
     CallerConfirmer confirmer = new CallerConfirmer();
-    for (ServerServiceDefinition service : services) {
+    for (ServerServiceDefinition service : Iterables.concat(services, addedServices)) {
       for (ServerMethodDefinition<?, ?> method :
           ServerInterceptors.intercept(service, confirmer).getMethods()) {
         methods.put(method.getMethodDescriptor().getFullMethodName(), method);

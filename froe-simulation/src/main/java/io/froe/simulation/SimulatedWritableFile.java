@@ -101,6 +101,10 @@ final class SimulatedWritableFile implements WritableFile {
     boolean isSuccessful = false;
     try {
       int length = file.writtenLength;
+      boolean isFirstSync = !file.hasBlock && length > 0;
+      if (isFirstSync) {
+        calls.awaitNameNodeCalls(path, NameNodeCall.ADD_BLOCK);
+      }
       Set<Replica> acknowledgers = new HashSet<>();
       while (!calls.call(
           operation,
@@ -108,6 +112,14 @@ final class SimulatedWritableFile implements WritableFile {
           () -> sendPackets(length, acknowledgers),
           () -> persist(operation, length, acknowledgers))) {
         waitForStalledNodes();
+      }
+      if (operation == FileOperation.CLOSE) {
+        calls.awaitNameNodeCalls(path, NameNodeCall.COMPLETE);
+      } else if (isFirstSync) {
+        calls.awaitNameNodeCalls(path, NameNodeCall.FSYNC);
+        if (maxLength != DATA_FILE_LENGTH) {
+          calls.awaitNameNodeCalls(path, NameNodeCall.SET_ATTRIBUTE);
+        }
       }
       isSuccessful = true;
     } finally {

@@ -36,6 +36,9 @@ final class StoredFile {
   boolean isClosed;
   boolean isDeleted;
 
+  /** The path of the creation or of the last rename. */
+  String path = "";
+
   boolean isPipelineBroken;
 
   /** Set if this file is a marker. */

@@ -13,6 +13,7 @@ import io.froe.protocol.MoveRangeRequest;
 import io.froe.protocol.RangeSelection;
 import io.froe.protocol.SplitRangeRequest;
 import io.froe.simulation.SimulatedHdfs;
+import io.froe.simulation.SimulatedNameNode.Costs;
 import io.froe.simulation.SimulatedProcess;
 import io.froe.simulation.Simulation;
 import io.froe.simulation.StorageNode;
@@ -158,6 +159,17 @@ final class FaultActions {
   Runnable stopNameNode() {
     hdfs.setNameNodeAvailable(false);
     return random.nextBoolean() ? hdfs::restartNameNode : () -> hdfs.setNameNodeAvailable(true);
+  }
+
+  /** Needs a NameNode with the typical costs. */
+  Runnable slowNameNode() {
+    Duration delay = Duration.ofMillis(random.nextInt(50, 1000));
+    Costs costs =
+        random.nextBoolean()
+            ? Costs.TYPICAL.withResponseDelay(delay)
+            : new Costs(/* handlerCount= */ 2, delay.dividedBy(10), delay, Duration.ZERO);
+    hdfs.getNameNode().setCosts(costs);
+    return () -> hdfs.getNameNode().setCosts(Costs.TYPICAL);
   }
 
   Runnable stopLockService() {

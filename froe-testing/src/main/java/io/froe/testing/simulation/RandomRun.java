@@ -3,6 +3,7 @@ package io.froe.testing.simulation;
 import com.google.common.base.Throwables;
 import io.froe.protocol.AdminServiceGrpc;
 import io.froe.protocol.version.ProtocolVersion;
+import io.froe.simulation.SimulatedNameNode.Costs;
 import io.froe.simulation.Simulation;
 import io.froe.simulation.StorageNode;
 import io.froe.testing.history.CheckReport;
@@ -68,9 +69,15 @@ public final class RandomRun {
   private final FaultActions actions;
   private final boolean hasOnlyToleratedFaults;
   private final boolean startsUnfinalized;
+  private final boolean hasCosts;
 
   private RandomRun(
-      long seed, Map<String, String> overrides, boolean isTraced, boolean hasWideRows) {
+      long seed,
+      Map<String, String> overrides,
+      boolean isTraced,
+      boolean hasWideRows,
+      boolean hasCosts) {
+    this.hasCosts = hasCosts;
     random = new SplittableRandom(~seed);
     SimulatedCluster.Builder builder =
         SimulatedCluster.createBuilder(seed)
@@ -93,9 +100,15 @@ public final class RandomRun {
     if (startsUnfinalized) {
       builder.usePreviousVersion();
     }
+    if (hasCosts) {
+      builder.setEventDuration(Duration.ofNanos(50_000));
+    }
     overrides.forEach(builder::putSetting);
     cluster = (isTraced ? builder.enableTrace() : builder).build();
     simulation = cluster.getSimulation();
+    if (hasCosts) {
+      cluster.getHdfs().getNameNode().setCosts(Costs.TYPICAL);
+    }
     cluster
         .getHdfs()
         .setMaxReplicationDelay(Duration.ofMillis(simulation.drawLogUniform(500, 15_000)));
@@ -131,10 +144,23 @@ public final class RandomRun {
   /** See {@link WorkloadOptions#hasWideRows}. */
   public static Result runSeed(
       long seed, Map<String, String> overrides, boolean isTraced, boolean hasWideRows) {
+    return runSeed(seed, overrides, isTraced, hasWideRows, /* hasCosts= */ false);
+  }
+
+  /**
+   * With {@code hasCosts}, the NameNode's calls and the coordinator's events take time, and periods
+   * of a slow NameNode are among the overlapping faults.
+   */
+  public static Result runSeed(
+      long seed,
+      Map<String, String> overrides,
+      boolean isTraced,
+      boolean hasWideRows,
+      boolean hasCosts) {
     if (!isTraced) {
       SimulationLogging.disableLogging();
     }
-    RandomRun run = new RandomRun(seed, overrides, isTraced, hasWideRows);
+    RandomRun run = new RandomRun(seed, overrides, isTraced, hasWideRows, hasCosts);
     try (SimulatedCluster unused = run.cluster) {
       return run.runAndCheck();
     }
@@ -257,7 +283,12 @@ public final class RandomRun {
   private void injectOverlappingFaults(Duration duration) {
     long startNanos = workload.getNowNanos();
     setBackgroundFaults(true);
-    new OverlappingFaults(cluster, actions).injectFaults(duration, random.nextBoolean());
+    OverlappingFaults faults = new OverlappingFaults(cluster, actions);
+    if (hasCosts) {
+      faults.enableFault(actions::slowNameNode);
+      faults.enableFault(actions::slowNameNode);
+    }
+    faults.injectFaults(duration, random.nextBoolean());
     setBackgroundFaults(false);
     long endNanos = workload.getNowNanos();
     workload

@@ -40,6 +40,11 @@ public final class SimulateCommand implements Subcommand {
   @Option(names = "--wide-rows", description = "Writes rows with long keys and many small cells.")
   private boolean hasWideRows;
 
+  @Option(
+      names = "--slow-namenode",
+      description = "Makes NameNode calls take time, and at times up to a second.")
+  private boolean hasCosts;
+
   @Option(names = "--two-sites", description = "Replicates the table to a second cluster.")
   private boolean hasTwoSites;
 
@@ -68,6 +73,9 @@ public final class SimulateCommand implements Subcommand {
     checkArgument(!hasTwoSites || !hasWideRows, "--two-sites does not support --wide-rows");
     checkArgument(
         !hasRollups || !(hasTwoSites || hasWideRows), "--rollups has a workload of its own");
+    checkArgument(
+        !hasCosts || !(hasTwoSites || hasRollups),
+        "--slow-namenode supports neither --two-sites nor --rollups");
     checkArgument(threadCount >= 1, "--threads=%s, expected at least 1", threadCount);
     AtomicLong nextIndex = new AtomicLong();
     List<CompletableFuture<Void>> workers = new ArrayList<>();
@@ -101,7 +109,7 @@ public final class SimulateCommand implements Subcommand {
     }
     return hasTwoSites
         ? ReplicationRun.runSeed(seed, overrides, printsEvents)
-        : RandomRun.runSeed(seed, overrides, printsEvents, hasWideRows);
+        : RandomRun.runSeed(seed, overrides, printsEvents, hasWideRows, hasCosts);
   }
 
   private synchronized boolean hasTooManyFailures() {

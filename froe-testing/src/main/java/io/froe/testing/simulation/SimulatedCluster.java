@@ -9,11 +9,14 @@ import io.froe.client.FroeClient;
 import io.froe.coordinator.Coordinator;
 import io.froe.coordinator.store.CatalogSettings;
 import io.froe.daemon.config.SettingsCatalog;
+import io.froe.daemon.verdict.VerdictTracker;
 import io.froe.protocol.MemberVersion;
 import io.froe.runtime.Cancellable;
 import io.froe.runtime.ClusterVersion;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
+import io.froe.runtime.filestore.FileStore;
+import io.froe.runtime.lock.LockService;
 import io.froe.server.TableServer;
 import io.froe.simulation.FileFault;
 import io.froe.simulation.FileOperation;
@@ -62,6 +65,9 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedCluster implements AutoCloseable {
   public static final String CLIENT_HOST = "client";
 
+  /** The name of the executor that runs a coordinator's events. */
+  public static final String EVENT_THREAD = "coordinator";
+
   /** The link between two sites, whose round trip is 80 ms. */
   public static final LinkQuality SITE_LINK = LinkQuality.createDelayed(Duration.ofMillis(40));
 
@@ -104,6 +110,7 @@ public final class SimulatedCluster implements AutoCloseable {
   private final int rackCount;
   private final double maxClockDrift;
   private final boolean hasFailover;
+  private final Duration eventDuration;
   private @Nullable FroeClient client;
   private int tableCount;
   private List<MemberVersion> probedMembers = List.of();
@@ -125,6 +132,7 @@ public final class SimulatedCluster implements AutoCloseable {
     admin = new SimulatedAdmin(this);
     maxClockDrift = builder.maxClockDrift;
     hasFailover = builder.hasFailover;
+    eventDuration = builder.eventDuration;
   }
 
   /** Starts from three servers, two coordinators and six DataNodes. */
@@ -292,19 +300,28 @@ public final class SimulatedCluster implements AutoCloseable {
     SimulatedScratchStore scratch = new SimulatedScratchStore(process);
     Coordinator coordinator = null;
     TableServer server = null;
-    if (serverNames.contains(name)) {
-      server =
-          TableServer.start(
-              process,
-              nodeSettings,
-              hdfs.connect(process),
-              scratch,
-              lockService.connect(process),
-              network.connect(process));
+    boolean isServer = serverNames.contains(name);
+    if (!isServer) {
+      process.setMeterRegistry(new SimpleMeterRegistry());
+    }
+    FileStore fileStore = hdfs.connect(process);
+    LockService locks =
+        isServer ? lockService.connect(process) : connectCoordinator(process, nodeSettings);
+    Transport transport = network.connect(process);
+    VerdictTracker tracker =
+        eventDuration.isZero() ? null : new VerdictTracker(nodeSettings, transport);
+    if (tracker != null) {
+      network.addService(transport, tracker.bindService());
+    }
+    if (isServer) {
+      server = TableServer.start(process, nodeSettings, fileStore, scratch, locks, transport);
       server.setExitToken(name);
     } else {
-      process.setMeterRegistry(new SimpleMeterRegistry());
-      coordinator = startCoordinator(process, nodeSettings);
+      coordinator = startCoordinator(process, nodeSettings, fileStore, locks, transport);
+      process.getExecutor(EVENT_THREAD).setTaskDuration(eventDuration);
+    }
+    if (tracker != null) {
+      tracker.startPolls(process, locks, new SimulatedVerdictSource(process, coordinator, server));
     }
     nodesByName.put(name, new Node(process, scratch, coordinator, server));
     return process;
@@ -414,20 +431,29 @@ public final class SimulatedCluster implements AutoCloseable {
     simulation.close();
   }
 
-  private Coordinator startCoordinator(SimulatedProcess process, Settings nodeSettings) {
+  private LockService connectCoordinator(SimulatedProcess process, Settings nodeSettings) {
+    return hasFailover
+        ? lockService.connectWithFailover(
+            process,
+            network.connect(process),
+            nodeSettings.withValue(
+                RuntimeSettings.ZOOKEEPER_ENDPOINTS, getEndpoint(clientProcess.getHost())))
+        : lockService.connect(process);
+  }
+
+  private Coordinator startCoordinator(
+      SimulatedProcess process,
+      Settings nodeSettings,
+      FileStore fileStore,
+      LockService locks,
+      Transport transport) {
     try {
       return Coordinator.start(
           process,
           nodeSettings,
-          hdfs.connect(process),
-          hasFailover
-              ? lockService.connectWithFailover(
-                  process,
-                  network.connect(process),
-                  nodeSettings.withValue(
-                      RuntimeSettings.ZOOKEEPER_ENDPOINTS, getEndpoint(clientProcess.getHost())))
-              : lockService.connect(process),
-          network.connect(process),
+          fileStore,
+          locks,
+          transport,
           () -> CompletableFuture.completedFuture(probedMembers));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -475,6 +501,7 @@ public final class SimulatedCluster implements AutoCloseable {
     private int rackCount = 3;
     private double maxClockDrift;
     private boolean hasFailover;
+    private Duration eventDuration = Duration.ZERO;
 
     private Builder(Simulation simulation, @Nullable SimulatedCluster firstSite) {
       this.firstSite = firstSite;
@@ -511,6 +538,16 @@ public final class SimulatedCluster implements AutoCloseable {
     @CanIgnoreReturnValue
     public Builder setHasFailover(boolean isEnabled) {
       hasFailover = isEnabled;
+      return this;
+    }
+
+    /**
+     * Makes each event of a coordinator take {@code duration}. Unless that is zero, all nodes also
+     * send the reports of a daemon, which cause status queries.
+     */
+    @CanIgnoreReturnValue
+    public Builder setEventDuration(Duration duration) {
+      eventDuration = duration;
       return this;
     }
 
