@@ -1,7 +1,9 @@
 package io.froe.daemon.host;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import io.froe.coordinator.store.CatalogDirectory;
 import io.froe.coordinator.store.VersionMarkers;
 import io.froe.daemon.config.Role;
@@ -22,7 +24,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
 
 /** Declares DataNode identities lost in the {@link DataNodeRegistry}. Thread-safe; it blocks. */
 record DataNodeDeclarer(Environment environment, Executor executor, HdfsFileStore fileStore) {
@@ -40,7 +44,10 @@ record DataNodeDeclarer(Environment environment, Executor executor, HdfsFileStor
         .flatMap(List::stream)
         .map(LogReplica::getIdentity)
         .forEach(node -> nodesById.put(node.id(), node));
-    fileStore.getRegistry().listIdentities().forEach(node -> nodesById.put(node.id(), node));
+    fileStore
+        .getRegistry()
+        .listIdentities(executor)
+        .forEach(node -> nodesById.put(node.id(), node));
     List<NodeIdentity> registeredNodes = fileStore.getRegistry().listLiveIdentities();
     registeredNodes.forEach(node -> nodesById.put(node.id(), node));
     nodesById.values().removeIf(node -> !hosts.selectNode(node.name(), node.host()));
@@ -62,47 +69,68 @@ record DataNodeDeclarer(Environment environment, Executor executor, HdfsFileStor
   /** Adds the absent nodes to {@code report}, and declares those in {@code confirmedIds}. */
   void declareNodes(Findings findings, Set<String> confirmedIds, LostHostReport.Builder report)
       throws IOException {
-    DataNodeRegistry registry = fileStore.getRegistry();
     Multiset<String> fileCountsById = HashMultiset.create();
     findings.replicasByPath.values().stream()
         .flatMap(List::stream)
         .forEach(replica -> fileCountsById.add(replica.getIdentity().id()));
-    Set<String> absentIds = new HashSet<>();
+    Set<String> absentIds =
+        findings.absentNodes.stream().map(NodeIdentity::id).collect(Collectors.toSet());
+    Map<String, List<LogReplica>> affectedFiles =
+        Maps.filterValues(
+            findings.replicasByPath,
+            replicas -> listNodeIds(replicas).stream().anyMatch(absentIds::contains));
+    Set<String> nodeIds = new HashSet<>(absentIds);
+    affectedFiles.values().forEach(replicas -> nodeIds.addAll(listNodeIds(replicas)));
+    Set<String> declaredIds =
+        updateDeclarations(nodeIds, Sets.intersection(absentIds, confirmedIds));
     for (NodeIdentity node : findings.absentNodes) {
-      absentIds.add(node.id());
-      if (confirmedIds.contains(node.id())) {
-        registry.declareLost(node.id());
-      }
       report.addNodes(
           LostNode.newBuilder()
               .setRole(Role.DATANODE.toString())
               .setAddress(node.name())
               .setId(node.id())
               .setOpenLogFileCount(fileCountsById.count(node.id()))
-              .setIsDeclared(registry.isDeclaredLost(node.id())));
+              .setIsDeclared(declaredIds.contains(node.id())));
     }
-    for (var file : findings.replicasByPath.entrySet()) {
-      if (isEndangered(file.getValue(), absentIds)) {
-        report.addEndangeredFiles(file.getKey());
-      }
-    }
+    affectedFiles.forEach(
+        (path, replicas) -> {
+          long remainingCount =
+              listNodeIds(replicas).stream()
+                  .filter(id -> !absentIds.contains(id) && !declaredIds.contains(id))
+                  .count();
+          if (remainingCount < Quorum.getQuorumOf(replicas).getFenceCount()) {
+            report.addEndangeredFiles(path);
+          }
+        });
   }
 
-  /** Returns whether {@code absentIds} and the earlier declarations leave too few for a seal. */
-  private boolean isEndangered(List<LogReplica> replicas, Set<String> absentIds)
+  /** Declares {@code lostIds}, and returns all declared ones among {@code nodeIds}. */
+  private Set<String> updateDeclarations(Set<String> nodeIds, Set<String> lostIds)
       throws IOException {
-    List<String> otherIds =
-        replicas.stream()
-            .map(replica -> replica.getIdentity().id())
-            .filter(id -> !absentIds.contains(id))
-            .toList();
-    if (otherIds.size() == replicas.size()) {
-      return false;
+    DataNodeRegistry registry = fileStore.getRegistry();
+    Map<String, CompletableFuture<Boolean>> resultsById = new TreeMap<>();
+    for (String id : nodeIds) {
+      resultsById.put(
+          id,
+          Environment.submitTask(
+              executor,
+              () -> {
+                if (lostIds.contains(id)) {
+                  registry.declareLost(id);
+                }
+                return registry.isDeclaredLost(id);
+              }));
     }
-    int remainingCount = 0;
-    for (String id : otherIds) {
-      remainingCount += fileStore.getRegistry().isDeclaredLost(id) ? 0 : 1;
+    Set<String> declaredIds = new HashSet<>();
+    for (var result : resultsById.entrySet()) {
+      if (environment.await(result.getValue())) {
+        declaredIds.add(result.getKey());
+      }
     }
-    return remainingCount < Quorum.getQuorumOf(replicas).getFenceCount();
+    return declaredIds;
+  }
+
+  private static List<String> listNodeIds(List<LogReplica> replicas) {
+    return replicas.stream().map(replica -> replica.getIdentity().id()).toList();
   }
 }

@@ -3,6 +3,8 @@ package io.froe.hdfs.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
+import io.froe.runtime.Environment;
+import io.froe.runtime.Failures;
 import io.froe.runtime.filestore.NodeIdentity;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -12,6 +14,8 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.apache.hadoop.fs.XAttrSetFlag;
 import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.protocol.DatanodeID;
@@ -56,14 +60,23 @@ public final class DataNodeRegistry {
     setAttribute(DIRECTORY, node.id(), ADDRESS_ATTRIBUTE, node.name() + " " + node.host());
   }
 
-  /** Returns every identity that has published an address, in the order of their IDs. */
-  public List<NodeIdentity> listIdentities() throws IOException {
-    List<NodeIdentity> identities = new ArrayList<>();
+  /**
+   * Returns every identity that has published an address, in the order of their IDs.
+   *
+   * @param executor makes one call for each
+   */
+  public List<NodeIdentity> listIdentities(Executor executor) throws IOException {
+    Map<String, CompletableFuture<String>> addressesById = new TreeMap<>();
     for (String id : listIds(DIRECTORY)) {
-      List<String> fields =
-          Splitter.on(' ').splitToList(getAttribute(DIRECTORY, id, ADDRESS_ATTRIBUTE));
+      addressesById.put(
+          id,
+          Environment.submitTask(executor, () -> getAttribute(DIRECTORY, id, ADDRESS_ATTRIBUTE)));
+    }
+    List<NodeIdentity> identities = new ArrayList<>();
+    for (var address : addressesById.entrySet()) {
+      List<String> fields = Splitter.on(' ').splitToList(Failures.joinFuture(address.getValue()));
       if (fields.size() == 2) {
-        identities.add(new NodeIdentity(id, fields.get(0), fields.get(1)));
+        identities.add(new NodeIdentity(address.getKey(), fields.get(0), fields.get(1)));
       }
     }
     return identities;
