@@ -6,7 +6,7 @@
 
 **Cause.** A seal listed its directory three times, read each descriptor on 32 threads, and opened each closed file on 64. Concurrent seals shared those threads. The cache of listed descriptors expired after 3 s, so a slow seal read them again.
 
-**Fix.** The NameNode returns a directory's entries, descriptors and node addresses in one call, and the seal needs no other. The replica scan and `admin declare-lost` use the same call.
+**Fix.** The NameNode returns a directory's entries, descriptors and node addresses in one call, and the seal needs no other. The replica scan and `admin declare-lost` use the same call. See [the decision](../decisions/seal-round-trips.md).
 
 **Tests.** `SealDurationTest`, and `SealCallsIT`, which records the RPCs of the real client.
 

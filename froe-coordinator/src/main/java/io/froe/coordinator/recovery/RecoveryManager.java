@@ -155,8 +155,12 @@ public final class RecoveryManager implements CatalogListener {
     log.runWhenDurable(
         () -> {
           environment.reachProbe("recovery.fencing-durable");
-          preparer.prepareReplays(server, /* sealedLog= */ null);
-          preparer.demandOlderLogs(server);
+          // A later event, so that the seals of one sync start together. It precedes their extents.
+          loop.execute(
+              () -> {
+                preparer.prepareReplays(server, /* sealedLog= */ null);
+                preparer.demandOlderLogs(server);
+              });
           startSeal(server, /* failureCount= */ 0);
           splitQueue.removeWorker(server.getIncarnation());
         });
@@ -229,8 +233,10 @@ public final class RecoveryManager implements CatalogListener {
           }
 
           @Override
-          public void markFenced() {
-            loop.schedule(leaseWait, () -> leaseExpiry.complete(null));
+          public void markFenced(long fenceNanos) {
+            long delayNanos = fenceNanos + leaseWait.toNanos() - environment.getMonotonicNanos();
+            loop.schedule(
+                Duration.ofNanos(Math.max(0, delayNanos)), () -> leaseExpiry.complete(null));
           }
         };
     sealExecutor.execute(

@@ -137,7 +137,7 @@ public final class DataNodeServiceHost implements ServiceHost {
 
   @Override
   public void checkLossProven(String nodeId) throws IOException {
-    lossCheck.checkLossProven(nodeId);
+    lossCheck.checkSegmentLossProven(nodeId);
   }
 
   @Override

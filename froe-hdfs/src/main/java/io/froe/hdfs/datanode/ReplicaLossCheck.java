@@ -1,5 +1,6 @@
 package io.froe.hdfs.datanode;
 
+import io.froe.runtime.filestore.ReplicaUnreadableException;
 import java.io.IOException;
 import java.util.Set;
 import org.apache.hadoop.hdfs.server.datanode.DataNode;
@@ -21,6 +22,16 @@ public final class ReplicaLossCheck {
 
   /** Throws if a replica of {@code dataNodeUuid} that this node does not have may still exist. */
   void checkLossProven(String dataNodeUuid) throws RetriableException {
+    try {
+      checkSegmentLossProven(dataNodeUuid);
+    } catch (ReplicaUnreadableException e) {
+      throw new RetriableException(e.getMessage());
+    }
+  }
+
+  /** Like {@link #checkLossProven}, and tells a failed volume from another node's replica. */
+  void checkSegmentLossProven(String dataNodeUuid)
+      throws RetriableException, ReplicaUnreadableException {
     if (hasChangedAddress
         && !dataNodeUuid.equals(dataNode.getDatanodeUuid())
         && !formerUuids.contains(dataNodeUuid)) {
@@ -29,7 +40,7 @@ public final class ReplicaLossCheck {
               + dataNodeUuid);
     }
     if (hasFailedVolume || dataNode.getFSDataset().getNumFailedVolumes() > 0) {
-      throw new RetriableException(
+      throw new ReplicaUnreadableException(
           "the replica may be on a failed volume: repair it, or remove it from dfs.datanode.data.dir");
     }
   }

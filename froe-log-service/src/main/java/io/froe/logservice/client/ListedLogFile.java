@@ -1,6 +1,5 @@
 package io.froe.logservice.client;
 
-import io.froe.protocol.SegmentDescriptor;
 import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.ListedFile;
@@ -26,17 +25,20 @@ record ListedLogFile(
 
   @Override
   public Optional<byte[]> encodeDescriptor() {
-    return listed.segment().map(Segment::descriptor).map(SegmentDescriptor::toByteArray);
+    return listed
+        .segment()
+        .map(segment -> segment.descriptor().toBuilder().clearFirstChunks().build().toByteArray());
   }
 
   @Override
   public ReadableFile openFile() throws IOException {
-    Optional<Segment> segment = listed.segment();
-    return segment.isPresent()
-        ? segment
-            .get()
-            .openPrefix(segment.get().findVisibleLength(), localHost, /* verifiesChecksums= */ true)
-        : files.openFile(path);
+    if (listed.segment().isEmpty()) {
+      return files.openFile(path);
+    }
+    Segment segment = listed.segment().get();
+    return FirstChunks.wrapFile(
+        segment.openPrefix(segment.findVisibleLength(), localHost, /* verifiesChecksums= */ true),
+        segment.descriptor().getFirstChunksList());
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.froe.protocol.SegmentResponse;
 import io.froe.runtime.Cancellable;
 import io.froe.runtime.Environment;
 import io.froe.runtime.filestore.ReplicaLostException;
+import io.froe.runtime.filestore.ReplicaUnreadableException;
 import io.froe.transport.frames.FrameClient;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -212,12 +213,12 @@ final class ReplicaClient {
       } else if (isSuccess(call.request, response)) {
         call.result.complete(response);
       } else {
+        String message =
+            "node=" + call.node.getName() + " has refused the request: " + response.getError();
         call.result.completeExceptionally(
-            new IOException(
-                "node="
-                    + call.node.getName()
-                    + " has refused the request: "
-                    + response.getError()));
+            response.getIsReplicaUnreadable()
+                ? new ReplicaUnreadableException(message)
+                : new IOException(message));
       }
     }
 

@@ -42,6 +42,7 @@ final class SegmentWriter implements PipelinedFile {
   private final Placement placement;
   private final ReplicatedStream stream;
   private final SegmentDescriptor.Builder descriptor = SegmentDescriptor.newBuilder();
+  private final FirstChunks firstChunks = new FirstChunks();
   private volatile Set<String> nodeNames;
   private volatile boolean isPublishing;
   private volatile boolean isPublished;
@@ -98,6 +99,7 @@ final class SegmentWriter implements PipelinedFile {
   @Override
   public void write(byte[] bytes, int offset, int length) throws IOException {
     stream.appendBytes(bytes, offset, length);
+    firstChunks.addBytes(bytes, offset, length);
   }
 
   @Override
@@ -147,6 +149,7 @@ final class SegmentWriter implements PipelinedFile {
     sync();
     environment.await(stream.awaitCatchUp(CATCH_UP_TIMEOUT));
     stream.closeStream();
+    descriptor.clearFirstChunks().addAllFirstChunks(firstChunks.encodeChunks());
     metadata.storeDescriptor(path, descriptor.setClosedLength(stream.getLength()).build());
   }
 

@@ -6,6 +6,7 @@ import io.froe.protocol.SegmentRequest;
 import io.froe.protocol.SegmentResponse;
 import io.froe.runtime.Environment;
 import io.froe.runtime.filestore.ReplicaLostException;
+import io.froe.runtime.filestore.ReplicaUnreadableException;
 import io.froe.transport.frames.AcceptedConnection;
 import java.io.IOException;
 import java.util.Optional;
@@ -51,7 +52,11 @@ public final class LogService implements AcceptedConnection.Handler {
       } catch (ReplicaLostException e) {
         sendResponse(connection, SegmentResponse.newBuilder().setIsReplicaLost(true));
       } catch (IOException e) {
-        sendResponse(connection, SegmentResponse.newBuilder().setError(e.toString()));
+        sendResponse(
+            connection,
+            SegmentResponse.newBuilder()
+                .setError(e.toString())
+                .setIsReplicaUnreadable(e instanceof ReplicaUnreadableException));
       }
     } while (!request.hasOpen());
   }

@@ -3,6 +3,7 @@ package io.froe.logservice.replica;
 import io.froe.logservice.replica.SegmentVolume.Allocation;
 import io.froe.protocol.SegmentRequest;
 import io.froe.runtime.Environment;
+import io.froe.runtime.filestore.ReplicaUnreadableException;
 import io.froe.transport.frames.AcceptedConnection;
 import java.io.IOException;
 import java.time.Duration;
@@ -73,7 +74,7 @@ final class ReplicaSet {
   /** Returns empty only if no loaded disk has a file of the segment. */
   Optional<StoredReplica> findReplica(long segmentId) throws IOException {
     if (unreadableSegmentIds.contains(segmentId)) {
-      throw new IOException(
+      throw new ReplicaUnreadableException(
           "the file of segmentId=%016x was unreadable at this node's start".formatted(segmentId));
     }
     return Optional.ofNullable(replicasBySegmentId.get(segmentId));

@@ -1,5 +1,6 @@
 package io.froe.logservice.replica;
 
+import io.froe.runtime.filestore.ReplicaUnreadableException;
 import java.io.IOException;
 import java.util.List;
 import java.util.OptionalLong;
@@ -11,7 +12,11 @@ public interface ServiceHost {
 
   List<SegmentDisk> listDisks() throws IOException;
 
-  /** Throws if a replica of {@code nodeId} that this node does not have may still exist. */
+  /**
+   * Throws if a replica of {@code nodeId} that this node does not have may still exist.
+   *
+   * @throws ReplicaUnreadableException if it can only be on a failed volume of this node
+   */
   void checkLossProven(String nodeId) throws IOException;
 
   /** Cluster version 5 has no declarations of lost nodes. Delete in the next release. */

@@ -100,6 +100,14 @@ public final class BatchReader {
     return payload;
   }
 
+  /** Verifies a batch like {@link #readPayload}, without the memory for its payload. */
+  public void verifyChunks(long offset, BatchHeader header) throws IOException {
+    readAheadEnd = Math.max(readAheadEnd, offset + header.getStoredLength());
+    for (int chunkIndex = 0; chunkIndex < header.getStoredLength() / Chunks.LENGTH; chunkIndex++) {
+      loadBatchChunk(offset, chunkIndex);
+    }
+  }
+
   public void releasePayload() {
     payload = new byte[0];
   }

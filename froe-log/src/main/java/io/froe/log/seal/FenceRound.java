@@ -10,6 +10,7 @@ import io.froe.runtime.filestore.Quorum;
 import io.froe.runtime.filestore.ReadableFile;
 import io.froe.runtime.filestore.ReplicaLostException;
 import io.froe.runtime.filestore.ReplicaReport;
+import io.froe.runtime.filestore.ReplicaUnreadableException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,9 +32,17 @@ import org.slf4j.LoggerFactory;
 final class FenceRound {
   private static final Logger logger = LoggerFactory.getLogger(FenceRound.class);
 
-  record Response(LogReplica replica, ReplicaReport report) {}
+  record Response(LogReplica replica, ReplicaReport report) {
+    /** Returns whether the node has fsynced, and still holds, {@code length} bytes. */
+    boolean hasSynced(long length) {
+      return Math.min(report.notedLength().orElse(0), report.readableLength()) >= length;
+    }
+  }
 
-  private record Request(LogReplica replica, CompletableFuture<ReplicaReport> report) {}
+  private record Request(
+      LogReplica replica,
+      CompletableFuture<ReplicaReport> report,
+      CompletableFuture<Long> endNanos) {}
 
   private final Environment environment;
   private final long startNanos;
@@ -45,18 +54,30 @@ final class FenceRound {
   private final Set<String> lostNodeNames = new HashSet<>();
   private final Set<String> silentHosts = new TreeSet<>();
   private boolean isVerified;
+  private long lastOutcomeNanos;
 
   FenceRound(Environment environment, Executor executor, List<LogReplica> replicas) {
     this.environment = environment;
     startNanos = environment.getMonotonicNanos();
     quorum = Quorum.getQuorumOf(replicas);
+    lastOutcomeNanos = startNanos;
     for (LogReplica replica : replicas) {
-      pendingRequests.add(new Request(replica, replica.startFence(executor)));
+      CompletableFuture<ReplicaReport> report = replica.startFence(executor);
+      pendingRequests.add(
+          new Request(
+              replica,
+              report,
+              report.handle((unused, failure) -> environment.getMonotonicNanos())));
     }
   }
 
   long getStartNanos() {
     return startNanos;
+  }
+
+  /** Returns a time by which all collected outcomes had arrived. */
+  long getLastOutcomeNanos() {
+    return lastOutcomeNanos;
   }
 
   boolean hasReplicas() {
@@ -88,12 +109,14 @@ final class FenceRound {
   List<Response> listSyncedResponses(long length) {
     return responses.stream()
         .filter(response -> !corruptOffsets.containsKey(response))
-        .filter(
-            response ->
-                Math.min(
-                        response.report().notedLength().orElse(0),
-                        response.report().readableLength())
-                    >= length)
+        .filter(response -> response.hasSynced(length))
+        .toList();
+  }
+
+  /** Returns the responses that have not been collected. */
+  List<CompletableFuture<Response>> listPendingResponses() {
+    return pendingRequests.stream()
+        .map(request -> request.report.thenApply(report -> new Response(request.replica, report)))
         .toList();
   }
 
@@ -187,11 +210,13 @@ final class FenceRound {
 
   private void collectOutcome(Request request) {
     String node = request.replica.getNodeName();
+    long endNanos = request.endNanos.getNow(environment.getMonotonicNanos());
+    lastOutcomeNanos += Math.max(0, endNanos - lastOutcomeNanos);
     try {
       ReplicaReport report = environment.await(request.report);
       responses.add(new Response(request.replica, report));
       outcomes.add("node=" + node + " responded with " + report);
-    } catch (ReplicaLostException e) {
+    } catch (ReplicaLostException | ReplicaUnreadableException e) {
       lostNodeNames.add(node);
       outcomes.add(e.getMessage());
     } catch (IOException e) {

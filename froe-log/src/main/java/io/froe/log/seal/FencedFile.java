@@ -77,6 +77,11 @@ final class FencedFile {
     return path;
   }
 
+  boolean isListedSegment() {
+    ListedFile listed = listedFile;
+    return listed != null && listed.encodeDescriptor().isPresent();
+  }
+
   FencedFile getPrefixCopy(long length) {
     return new FencedFile(
         environment, fileStore, number, new PrefixCopy(path, length).getPath(), null);
@@ -133,7 +138,7 @@ final class FencedFile {
     FilePrefix kept = tail.start;
     while (kept.length() < tail.end) {
       BatchHeader header = reader.readHeader(kept.length());
-      reader.readPayload(kept.length(), header);
+      reader.verifyChunks(kept.length(), header);
       kept = kept.addBatch(header);
     }
     return new Tail(kept, Optional.empty());

@@ -6,12 +6,10 @@ import io.froe.log.format.Chunks;
 import io.froe.log.seal.FenceRound.Response;
 import io.froe.runtime.Backoff;
 import io.froe.runtime.Environment;
-import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.ReadableFile;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -35,8 +33,6 @@ final class FileFence {
   /** Below the read lease, which runs out meanwhile, and below the time of a copy under load. */
   private static final Duration ALL_RESPONSES_TIMEOUT = Duration.ofMillis(100);
 
-  private static final Duration ALL_READS_TIMEOUT = Duration.ofMillis(300);
-
   private final SealContext context;
   private final Environment environment;
   private final FencedFile file;
@@ -57,36 +53,22 @@ final class FileFence {
     round = startRound(/* isRetry= */ false);
   }
 
-  /** Waits briefly for the responses that {@link #readEachReplica} needs. */
+  /** Waits briefly for the responses that {@link #sealTail} needs. */
   void awaitSyncedResponses() throws IOException {
     awaitRound().awaitSyncedResponses(ALL_RESPONSES_TIMEOUT);
   }
 
+  /** Called within {@link #readFile}, with its reader. */
+  FencedFile.Tail sealTail(BatchReader reader) throws IOException {
+    return new TailSealer(context, file, reader).sealOpenFile(awaitRound());
+  }
+
   /**
-   * Applies {@code read} to each of three replicas alone, concurrently. Called within {@link
-   * #readFile}.
-   *
-   * @return empty unless three nodes have fsynced {@code length} bytes, and the read promptly
-   *     succeeds on each
+   * Returns a time from which the file has acknowledged no sync. Called after {@link #readFile} has
+   * returned without a linked length.
    */
-  <T> Optional<T> readEachReplica(long length, FencedFile.FileRead<T> read) throws IOException {
-    List<Response> responses = awaitRound().listSyncedResponses(length);
-    if (responses.size() < FileStore.REPLICA_COUNT) {
-      return Optional.empty();
-    }
-    List<CompletableFuture<T>> results = new ArrayList<>();
-    for (Response response : responses.subList(0, FileStore.REPLICA_COUNT)) {
-      results.add(
-          Environment.submitTask(
-              context.copyExecutor(), () -> readReplicas(List.of(response), length, read)));
-    }
-    CompletableFuture<Boolean> isIntact =
-        CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
-            .handle((unused, failure) -> failure == null);
-    environment.schedule(ALL_READS_TIMEOUT, () -> isIntact.complete(false));
-    return environment.await(isIntact)
-        ? Optional.of(environment.await(results.get(0)))
-        : Optional.empty();
+  long getFenceNanos() throws IOException {
+    return awaitRound().getLastOutcomeNanos();
   }
 
   /**

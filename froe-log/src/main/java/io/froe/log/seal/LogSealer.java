@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 public final class LogSealer {
   private static final Logger logger = LoggerFactory.getLogger(LogSealer.class);
 
-  /** A rack's logs have 600 closed files, and each costs several round trips. */
+  /** A rack's logs have 600 closed files, and each that is an HDFS file costs round trips. */
   private static final int THREAD_COUNT = 64;
 
   /**
@@ -36,6 +36,9 @@ public final class LogSealer {
 
   /** Three replicas of two open files for each server of a rack, and some to spare. */
   private static final int FENCE_THREAD_COUNT = 160;
+
+  /** Four replicas for each server of a rack. Each read holds the tail, or at most 2 MB of it. */
+  private static final int VERIFICATION_THREAD_COUNT = 80;
 
   private static final Duration RENAME_RETRY_DELAY = Duration.ofMillis(100);
 
@@ -53,6 +56,7 @@ public final class LogSealer {
             settings,
             environment.createExecutor("log-seal", THREAD_COUNT),
             environment.createExecutor("log-fence", FENCE_THREAD_COUNT),
+            environment.createExecutor("log-verify", VERIFICATION_THREAD_COUNT),
             environment.createExecutor("log-copy", COPY_THREAD_COUNT),
             new PrefixCopier(environment, fileStore),
             new LastReplicaWait(environment));

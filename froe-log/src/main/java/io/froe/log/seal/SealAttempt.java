@@ -7,7 +7,6 @@ import io.froe.log.CorruptLogException;
 import io.froe.log.LogFileNames;
 import io.froe.log.LogSettings;
 import io.froe.log.copy.PrefixCopy;
-import io.froe.log.format.BatchReader;
 import io.froe.log.format.Chunks;
 import io.froe.log.format.FileLink;
 import io.froe.log.format.FilePrefix;
@@ -35,7 +34,6 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -101,9 +99,8 @@ final class SealAttempt {
     Duration fencedTime;
     SealedLog.Builder log = SealedLog.newBuilder();
     try {
-      Optional<LastFile> lastFile = awaitFence(numbers);
+      Optional<LastFile> lastFile = awaitFence(numbers, startNanos + listedTime.toNanos());
       fencedTime = getElapsedTime();
-      listener.markFenced();
       if (lastFile.isPresent()) {
         log.addAllExtents(findLinkedExtents(lastFile.get().link(), firstFileNumber));
         log.addAllExtents(sealLastFile(lastFile.get().number()));
@@ -175,12 +172,18 @@ final class SealAttempt {
   }
 
   /** Returns the last file that the writer used, once it and all higher files are fenced. */
-  private Optional<LastFile> awaitFence(NavigableSet<Long> numbers) throws IOException {
+  private Optional<LastFile> awaitFence(NavigableSet<Long> numbers, long listedNanos)
+      throws IOException {
+    long fenceNanos = listedNanos;
     Duration extraLease = Duration.ZERO;
     Optional<LastFile> lastFile = Optional.empty();
     for (long number : numbers.descendingSet()) {
       Preamble preamble =
           hasPrefixCopy(number, 0) ? Preamble.EMPTY : awaitPreamble(number, OptionalLong.empty());
+      FileFence fence = fencesByFileNumber.get(number);
+      if (fence != null) {
+        fenceNanos += Math.max(0, fence.getFenceNanos() - fenceNanos);
+      }
       if (preamble.header() != null) {
         extraLease =
             preamble.header().readLease().minus(context.settings().get(LogSettings.READ_LEASE));
@@ -191,8 +194,11 @@ final class SealAttempt {
       }
     }
     if (extraLease.compareTo(Duration.ZERO) > 0) {
-      environment.sleep(LogSealer.addClockMargin(extraLease));
+      Duration delay = LogSealer.addClockMargin(extraLease);
+      environment.sleep(delay);
+      fenceNanos += delay.toNanos();
     }
+    listener.markFenced(fenceNanos);
     return lastFile;
   }
 
@@ -218,7 +224,13 @@ final class SealAttempt {
       fence.awaitSyncedResponses();
     }
     FencedFile.Tail tail =
-        readFile(number, OptionalLong.empty(), reader -> keepOrCopyTail(file, fence, reader))
+        readFile(
+                number,
+                OptionalLong.empty(),
+                reader ->
+                    fence == null
+                        ? new TailSealer(context, file, reader).sealClosedFile()
+                        : fence.sealTail(reader))
             .orElseThrow(
                 () ->
                     new CorruptLogException(
@@ -226,18 +238,6 @@ final class SealAttempt {
     Optional<LogExtent> prefix = announcePrefix(number, tail.kept());
     tail.copy().ifPresent(listener::acceptExtent);
     return Stream.concat(prefix.stream(), tail.copy().stream()).toList();
-  }
-
-  private FencedFile.Tail keepOrCopyTail(
-      FencedFile file, @Nullable FileFence fence, BatchReader reader) throws IOException {
-    Optional<FencedFile.Tail> keptTail =
-        fence == null
-            ? Optional.empty()
-            : fence.readEachReplica(reader.getLength(), file::keepTail);
-    return keptTail.isPresent()
-        ? keptTail.get()
-        : environment.await(
-            Environment.submitTask(context.copyExecutor(), () -> file.copyTail(reader)));
   }
 
   private Deque<LogExtent> findLinkedExtents(FileLink lastLink, long firstFileNumber)

@@ -10,7 +10,8 @@ import java.util.concurrent.Executor;
  * What all attempts of one {@link LogSealer} share.
  *
  * @param readExecutor reads the links of closed files
- * @param fenceExecutor calls DataNodes, of which a silent one holds a thread until its timeout
+ * @param fenceExecutor fences HDFS files, where a silent DataNode holds a thread until its timeout
+ * @param verificationExecutor reads the tail from single replicas
  * @param copyExecutor bounds the memory of the tail copies
  */
 record SealContext(
@@ -19,6 +20,7 @@ record SealContext(
     Settings settings,
     Executor readExecutor,
     Executor fenceExecutor,
+    Executor verificationExecutor,
     Executor copyExecutor,
     PrefixCopier prefixCopier,
     LastReplicaWait lastReplicaWait) {}

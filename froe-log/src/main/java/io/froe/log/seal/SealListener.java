@@ -11,9 +11,10 @@ public interface SealListener {
 
   /**
    * Reports that the writer acknowledges no later sync, so that its read lease ends within {@link
-   * LogSettings#READ_LEASE} from now. Called once by an attempt that succeeds.
+   * LogSettings#READ_LEASE} from {@code fenceNanos}, a past time of the monotonic clock. Called
+   * once by an attempt that succeeds.
    */
-  default void markFenced() {}
+  default void markFenced(long fenceNanos) {}
 
   /** Reports that the log's directory is renamed, so that the writer's next check of it fails. */
   default void markRenamed() {}

@@ -35,6 +35,7 @@ public interface LogReplica {
    *
    * @throws ReplicaLostException if the node responds that it has no replica, or does not respond
    *     and has been declared lost
+   * @throws ReplicaUnreadableException if the node of a segment responds with a disk fault
    * @throws IOException if the node does not respond
    */
   @CanIgnoreReturnValue

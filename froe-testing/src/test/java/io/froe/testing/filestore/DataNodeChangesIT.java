@@ -18,6 +18,7 @@ import io.froe.log.format.Chunks;
 import io.froe.runtime.filestore.LogReplica;
 import io.froe.runtime.filestore.NodeIdentity;
 import io.froe.runtime.filestore.ReplicaLostException;
+import io.froe.runtime.filestore.ReplicaUnreadableException;
 import io.froe.runtime.filestore.WritableFile;
 import io.froe.runtime.process.Polling;
 import io.froe.runtime.process.Ports;
@@ -340,6 +341,9 @@ class DataNodeChangesIT {
 
     assertThat(hdfs.cluster.awaitListening(node.name(), TIMEOUT)).isTrue();
     assertNoLossReported(replicas, "may be on a failed volume");
+    assertThat(catchThrowable(replicas.get(1)::fenceReplica))
+        .as("the response for the segment")
+        .isInstanceOf(ReplicaUnreadableException.class);
   }
 
   /** The node stands for one that has returned from a partition, and still runs. */
