@@ -117,7 +117,7 @@ final class FullSizeCluster implements AutoCloseable {
     cluster.restartAfterPowerLoss();
   }
 
-  /** Fails unless each written range acknowledges a new write within {@code timeout}. */
+  /** Fails unless each written range acknowledges a new write and then a read within {@code timeout}. */
   void awaitHeal(Duration timeout) {
     simulation.runUntil(() -> healedKeys.size() == ownersByKey.size(), timeout);
   }
@@ -126,8 +126,7 @@ final class FullSizeCluster implements AutoCloseable {
   Duration getPhaseTime(RecoveryEvent.Phase phase) {
     long endMicros =
         cluster.getAdmin().listRecoveries().stream()
-            .flatMap(recovery -> recovery.getEventsList().stream())
-            .filter(event -> event.getPhase() == phase)
+            .map(recovery -> recovery.getEventsList().stream().filter(event -> event.getPhase() == phase).findFirst().orElseThrow())
             .mapToLong(RecoveryEvent::getTimeMicros)
             .max()
             .orElseThrow();
@@ -229,8 +228,9 @@ final class FullSizeCluster implements AutoCloseable {
             () -> {
               long startNanos = startNanosByKey.remove(key);
               maxLatencyNanosByKey.merge(key, simulation.getNowNanos() - startNanos, Math::max);
-              if (startNanos > faultNanos) {
-                healedKeys.add(key);
+              if (startNanos > faultNanos && !healedKeys.contains(key)) {
+                // A range accepts writes before its replay has ended.
+                table.startGet(key).thenRun(() -> healedKeys.add(key));
               }
               cluster.getClientProcess().schedule(WRITE_DELAY, () -> startWrites(key));
             });
