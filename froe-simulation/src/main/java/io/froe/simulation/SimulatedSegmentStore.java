@@ -6,6 +6,7 @@ import io.froe.runtime.filestore.Quorum;
 import io.froe.runtime.filestore.ReadableFile;
 import io.froe.runtime.memory.MemoryPlan;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Set;
 
@@ -55,6 +56,12 @@ final class SimulatedSegmentStore extends SegmentLogStore {
   public ReadableFile openFilePrefix(String path, long length) throws IOException {
     ReadableFile file = addFaults(path, super.openFilePrefix(path, length));
     return file instanceof FaultyReader ? calls.call(FileOperation.OPEN, path, () -> file) : file;
+  }
+
+  @Override
+  public ReadableFile openLocatedPrefix(String path, ByteBuffer locator, long length)
+      throws IOException {
+    return addFaults(path, super.openLocatedPrefix(path, locator, length));
   }
 
   private PipelinedFile addFaults(String path, PipelinedFile segment) {

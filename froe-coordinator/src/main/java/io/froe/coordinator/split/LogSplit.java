@@ -76,6 +76,7 @@ final class LogSplit {
   SplitTask describeTask(Task task) {
     return SplitTask.newBuilder()
         .setSpan(task.span)
+        .setLocator(task.locator)
         .putAllFlushedCounters(
             Maps.filterKeys(flushedCounters, epoch -> demand.needsEpoch(task, epoch)))
         .build();
@@ -110,7 +111,7 @@ final class LogSplit {
               .setStart(start)
               .setEnd(end)
               .build();
-      tasks.add(new Task(this, span, extent.getReplicaHostsList()));
+      tasks.add(new Task(this, span, extent));
     }
     return tasks;
   }

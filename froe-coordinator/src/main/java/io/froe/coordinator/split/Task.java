@@ -1,7 +1,9 @@
 package io.froe.coordinator.split;
 
+import com.google.protobuf.ByteString;
 import io.froe.coordinator.split.SplitStatus.Attempt;
 import io.froe.log.LogPositions;
+import io.froe.protocol.LogExtent;
 import io.froe.protocol.LogPosition;
 import io.froe.protocol.LogSpan;
 import io.froe.protocol.ServerAddress;
@@ -32,6 +34,7 @@ final class Task {
   final LogSpan span;
   final LogPosition endPosition;
   final List<String> replicaHosts;
+  final ByteString locator;
 
   State state = State.CLAIMED;
   int attemptCount;
@@ -44,11 +47,12 @@ final class Task {
 
   String error = "";
 
-  Task(LogSplit log, LogSpan span, List<String> replicaHosts) {
+  Task(LogSplit log, LogSpan span, LogExtent extent) {
     this.log = log;
     this.span = span;
     endPosition = LogPositions.getEndPosition(span.getPath(), span.getEnd());
-    this.replicaHosts = replicaHosts;
+    replicaHosts = extent.getReplicaHostsList();
+    locator = extent.getLocator();
   }
 
   void recordClaim(ServerAddress worker, long nowMicros) {

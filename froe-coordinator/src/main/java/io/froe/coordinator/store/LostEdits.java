@@ -92,7 +92,13 @@ public final class LostEdits {
 
   private void checkExtent(LogExtent extent) {
     try {
-      LogReader.read(fileStore, extent, 0, extent.getLength(), (bytes, offset, length) -> {});
+      // The replicas of a deleted file stay readable by its locator only until their collection.
+      LogReader.read(
+          fileStore,
+          extent.toBuilder().clearLocator().build(),
+          0,
+          extent.getLength(),
+          (bytes, offset, length) -> {});
     } catch (IOException e) {
       if (!(e instanceof FileNotFoundException)) {
         filePaths.add(extent.getPath());

@@ -24,10 +24,8 @@ record ListedLogFile(
   }
 
   @Override
-  public Optional<byte[]> encodeDescriptor() {
-    return listed
-        .segment()
-        .map(segment -> segment.descriptor().toBuilder().clearFirstChunks().build().toByteArray());
+  public Optional<byte[]> encodeLocator() {
+    return listed.segment().map(Segment::encodeLocator);
   }
 
   @Override

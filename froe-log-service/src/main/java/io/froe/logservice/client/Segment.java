@@ -4,6 +4,7 @@ import io.froe.protocol.SegmentDescriptor;
 import io.froe.runtime.Environment;
 import io.froe.runtime.filestore.ReadableFile;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -17,6 +18,38 @@ record Segment(
     String path,
     SegmentDescriptor descriptor,
     List<SegmentReplica> replicas) {
+  /** Returns the segment with the replicas of {@code locator}, which serves only for reads. */
+  static Segment parseLocator(ReplicaClient client, String path, ByteBuffer locator)
+      throws IOException {
+    SegmentDescriptor descriptor = SegmentDescriptor.parseFrom(locator);
+    if (descriptor.getNodesCount() == 0) {
+      throw new IOException("the locator of logFile=" + path + " names no replica");
+    }
+    return new Segment(
+        client,
+        path,
+        descriptor,
+        descriptor.getNodesList().stream()
+            .map(
+                node ->
+                    new SegmentReplica(
+                        client, path, descriptor, node, /* rack= */ "", /* isRetiring= */ false))
+            .toList());
+  }
+
+  /** Leaves out the suspected nodes, so that no reader waits for a silent one. */
+  byte[] encodeLocator() {
+    return SegmentDescriptor.newBuilder()
+        .setSegmentId(descriptor.getSegmentId())
+        .addAllNodes(
+            replicas.stream()
+                .map(SegmentReplica::node)
+                .filter(node -> !client.isSuspect(node))
+                .toList())
+        .build()
+        .toByteArray();
+  }
+
   boolean isClosed() {
     return descriptor.hasClosedLength();
   }

@@ -18,6 +18,7 @@ import io.froe.runtime.filestore.WritableFile;
 import io.froe.transport.frames.FrameClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -248,6 +249,13 @@ public class SegmentLogStore extends ForwardingFileStore {
   public List<String> getReplicaHosts(String path) throws IOException {
     Optional<Segment> segment = markers.findSegment(path);
     return segment.isPresent() ? segment.get().listHosts() : files.getReplicaHosts(path);
+  }
+
+  @Override
+  public ReadableFile openLocatedPrefix(String path, ByteBuffer locator, long length)
+      throws IOException {
+    return Segment.parseLocator(client, path, locator)
+        .openPrefix(length, network.localHost, /* verifiesChecksums= */ false);
   }
 
   private ReadableFile resolveMarker(String path, ReadableFile file, boolean verifiesChecksums)

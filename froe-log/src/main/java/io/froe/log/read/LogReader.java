@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.froe.log.CorruptLogException;
 import io.froe.log.LogCodec;
 import io.froe.log.RecordConsumer;
-import io.froe.log.copy.PrefixCopy;
 import io.froe.log.format.BatchHeader;
 import io.froe.log.format.BatchReader;
 import io.froe.log.format.Chunks;
@@ -71,7 +70,7 @@ public final class LogReader {
     if (extent.getLength() < 0 || extent.getLength() % Chunks.LENGTH != 0) {
       throw new CorruptLogException(path, extent.getLength(), "the extent ends inside a chunk");
     }
-    try (ReadableFile file = PrefixCopy.openExtentFile(fileStore, path)) {
+    try (ReadableFile file = ExtentFile.openExtent(fileStore, extent)) {
       new LogReader(path, new BatchReader(file, path, extent.getLength()), consumer)
           .readInterval(start, Math.min(end, extent.getLength()), reservation);
     }

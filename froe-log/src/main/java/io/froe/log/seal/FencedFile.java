@@ -1,5 +1,6 @@
 package io.froe.log.seal;
 
+import com.google.protobuf.ByteString;
 import io.froe.log.CorruptLogException;
 import io.froe.log.LogFileNames;
 import io.froe.log.copy.PrefixCopy;
@@ -79,7 +80,7 @@ final class FencedFile {
 
   boolean isListedSegment() {
     ListedFile listed = listedFile;
-    return listed != null && listed.encodeDescriptor().isPresent();
+    return listed != null && listed.encodeLocator().isPresent();
   }
 
   FencedFile getPrefixCopy(long length) {
@@ -179,7 +180,11 @@ final class FencedFile {
     ListedFile listed = listedFile;
     List<String> hosts =
         listed == null ? fileStore.getReplicaHosts(path) : listed.getReplicaHosts();
-    return Optional.of(describeExtent(path, prefix).addAllReplicaHosts(hosts).build());
+    LogExtent.Builder extent = describeExtent(path, prefix).addAllReplicaHosts(hosts);
+    if (listed != null && environment.getClusterVersion().isFinalized()) {
+      listed.encodeLocator().map(ByteString::copyFrom).ifPresent(extent::setLocator);
+    }
+    return Optional.of(extent.build());
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.froe.runtime.filestore;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -175,6 +176,12 @@ public abstract class ForwardingFileStore implements FileStore {
   @Override
   public List<String> getReplicaHosts(String path) throws IOException {
     return delegate.getReplicaHosts(path);
+  }
+
+  @Override
+  public ReadableFile openLocatedPrefix(String path, ByteBuffer locator, long length)
+      throws IOException {
+    return delegate.openLocatedPrefix(path, locator, length);
   }
 
   @Override

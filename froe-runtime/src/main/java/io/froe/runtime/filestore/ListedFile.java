@@ -15,8 +15,8 @@ public interface ListedFile {
   /** Returns false for a directory. */
   boolean isClosed();
 
-  /** Returns a segment's serialized {@code SegmentDescriptor}; empty for an HDFS file. */
-  Optional<byte[]> encodeDescriptor();
+  /** Returns the argument of {@link LogStore#openLocatedPrefix}; empty for an HDFS file. */
+  Optional<byte[]> encodeLocator();
 
   /** See {@link FileNamespace#openFile}. */
   ReadableFile openFile() throws IOException;

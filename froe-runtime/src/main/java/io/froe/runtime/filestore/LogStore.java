@@ -2,6 +2,7 @@ package io.froe.runtime.filestore;
 
 import com.google.common.collect.Sets;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -121,4 +122,15 @@ public interface LogStore extends FileNamespace {
 
   /** Returns the host of each replica of the file's first block; a host may repeat. */
   List<String> getReplicaHosts(String path) throws IOException;
+
+  /**
+   * Like {@link #openFilePrefix}, without a call to the NameNode. Reads verify no checksums, and
+   * fail once the replicas have moved.
+   *
+   * @param locator from {@link ListedFile#encodeLocator}, in any process
+   */
+  default ReadableFile openLocatedPrefix(String path, ByteBuffer locator, long length)
+      throws IOException {
+    throw new IOException("this store has no segments, so it cannot use the locator of " + path);
+  }
 }

@@ -13,9 +13,11 @@ import io.froe.protocol.TaskOutput;
 import io.froe.storage.logsplit.LogOffsets;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +49,9 @@ final class FetchPlanner<T> {
    * coordinator's list they would all fetch from the same worker at once.
    */
   private final List<Source> candidates = new ArrayList<>();
+
+  /** The only ranges whose edits a private output has. */
+  private final Map<Long, Set<T>> rangesByPrivateOutputId = new HashMap<>();
 
   private final Multiset<Range<Long>> failedSpans = HashMultiset.create();
 
@@ -93,6 +98,12 @@ final class FetchPlanner<T> {
     }
   }
 
+  /** Adds an output that was made for {@code ranges} alone, and that the coordinator lacks. */
+  void addPrivateOutput(TaskOutput output, Set<T> ranges) {
+    rangesByPrivateOutputId.put(output.getId(), ranges);
+    addOutput(output);
+  }
+
   boolean hasCandidates() {
     return !candidates.isEmpty();
   }
@@ -104,9 +115,11 @@ final class FetchPlanner<T> {
           candidates, Math.floorMod(random.getAsLong(), candidates.size()), candidates.size() - 1);
       Source source = candidates.remove(candidates.size() - 1);
       List<T> ranges = new ArrayList<>();
+      Set<T> coveredRanges =
+          rangesByPrivateOutputId.getOrDefault(source.output.getId(), progressByRange.keySet());
       progressByRange.forEach(
           (range, progress) -> {
-            if (progress.needsOffsets(source.offsets)) {
+            if (coveredRanges.contains(range) && progress.needsOffsets(source.offsets)) {
               progress.running.add(source.offsets);
               ranges.add(range);
             }
@@ -143,6 +156,7 @@ final class FetchPlanner<T> {
       }
     }
     resetCandidates();
+    rejectedIds.removeAll(rangesByPrivateOutputId.keySet());
     return rejectedIds;
   }
 

@@ -22,8 +22,11 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
@@ -31,7 +34,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Brings the pieces of one sealed log to all the ranges on this server that need it: it watches the
- * coordinator's list of outputs, and fetches each output once for all of them.
+ * coordinator's list of outputs, and fetches each output once for all of them. It splits a short
+ * tail itself, and then starts the watch only if that fails or is slow.
  *
  * <p>Thread-safe. It completes futures only outside its lock.
  */
@@ -41,9 +45,11 @@ final class LogFetcher {
   private final ReplayContext context;
   private final Environment environment;
   private final long incarnation;
+  private final SealedLog log;
   private final QueueClient.PollLoop watchLoop;
   private final FetchPlanner<Subscription> planner;
   private final Map<BlockSink, Subscription> subscriptionsByRun = new LinkedHashMap<>();
+  private final Set<Subscription> newSubscriptions = new LinkedHashSet<>();
   private final Deque<PieceFetcher> idleFetchers = new ArrayDeque<>();
   private final Map<Long, CompletableFuture<Void>> removalsByWorker = new HashMap<>();
   private final long startNanos;
@@ -53,7 +59,7 @@ final class LogFetcher {
   private int fetchTaskCount;
   private int maxFetchTaskCount;
   private long fetchedBytes;
-  private boolean hasNewSubscription;
+  private boolean isWatching;
 
   /** Compares by identity, because a range may return during a fetch for its earlier replay. */
   private static final class Subscription {
@@ -72,6 +78,7 @@ final class LogFetcher {
   LogFetcher(ReplayContext context, long incarnation, SealedLog log) {
     this.context = context;
     this.incarnation = incarnation;
+    this.log = log;
     maxFetchTaskCount = context.localThreadCount();
     environment = context.environment();
     planner = new FetchPlanner<>(log, environment::nextRandomLong);
@@ -82,7 +89,29 @@ final class LogFetcher {
 
   /** Moves the watch to a new coordinator. */
   void restartWatch() {
+    synchronized (this) {
+      if (!isWatching) {
+        return;
+      }
+    }
     watchLoop.restartLoop();
+  }
+
+  private void startWatch() {
+    synchronized (this) {
+      isWatching = true;
+    }
+    watchLoop.restartLoop();
+  }
+
+  private void startWatchIfIdle() {
+    synchronized (this) {
+      if (isWatching || subscriptionsByRun.isEmpty()) {
+        return;
+      }
+    }
+    environment.reachProbe("replay.tail-read-hedged");
+    startWatch();
   }
 
   /** Fails the running and all later fetches from {@code worker}. */
@@ -96,14 +125,59 @@ final class LogFetcher {
 
   /** Starts to fetch for the runs that were added since the last call. */
   void startFetches() {
+    Map<LogPosition, Set<Subscription>> subscriptionsByStart = new TreeMap<>(LogPositions.ORDER);
     synchronized (this) {
-      if (!hasNewSubscription) {
+      if (newSubscriptions.isEmpty()) {
         return;
       }
-      hasNewSubscription = false;
+      for (Subscription subscription : newSubscriptions) {
+        subscriptionsByStart
+            .computeIfAbsent(subscription.start, start -> new LinkedHashSet<>())
+            .add(subscription);
+      }
+      newSubscriptions.clear();
       scheduleFetches();
     }
-    restartWatch();
+    boolean needsWatch = false;
+    for (var entry : subscriptionsByStart.entrySet()) {
+      needsWatch |= !tryReadTail(entry.getKey(), entry.getValue());
+    }
+    if (needsWatch) {
+      startWatch();
+    } else {
+      // A running watch must state the new start positions.
+      restartWatch();
+      environment.schedule(context.tailReader().getHedgeDelay(), this::startWatchIfIdle);
+    }
+  }
+
+  /** Returns false if the log's bytes after {@code start} must come from other workers. */
+  private boolean tryReadTail(LogPosition start, Set<Subscription> subscriptions) {
+    Map<Long, Long> flushedCounters = new TreeMap<>();
+    subscriptions.forEach(
+        each -> flushedCounters.put(each.epoch, each.run.getFlushedCounter(each.epoch)));
+    List<CompletableFuture<TaskOutput>> reads =
+        context.tailReader().startReads(incarnation, log, start, flushedCounters);
+    for (CompletableFuture<TaskOutput> read : reads) {
+      read.whenComplete(
+          (output, failure) -> {
+            if (failure == null) {
+              addPrivateOutput(output, subscriptions);
+            } else {
+              logger.warn(
+                  "Cannot read the tail of the log of incarnation={}: {}",
+                  incarnation,
+                  failure.toString());
+              startWatchIfIdle();
+            }
+          });
+    }
+    return !reads.isEmpty();
+  }
+
+  private synchronized void addPrivateOutput(TaskOutput output, Set<Subscription> subscriptions) {
+    planner.addPrivateOutput(output, subscriptions);
+    scheduleFetches();
   }
 
   /**
@@ -114,7 +188,7 @@ final class LogFetcher {
     Subscription subscription = new Subscription(run, epoch, start);
     subscriptionsByRun.put(run, subscription);
     planner.addRange(subscription, start);
-    hasNewSubscription = true;
+    newSubscriptions.add(subscription);
     if (planner.isComplete(subscription)) {
       removeRun(run);
       return CompletableFuture.completedFuture(null);
@@ -126,6 +200,7 @@ final class LogFetcher {
     Subscription subscription = subscriptionsByRun.remove(run);
     if (subscription != null) {
       planner.removeRange(subscription);
+      newSubscriptions.remove(subscription);
     }
   }
 
@@ -272,6 +347,7 @@ final class LogFetcher {
       context.queue().startCall(SplitQueueServiceGrpc.getRejectOutputsMethod(), request);
     }
     finishCompleteRanges(fetch);
+    startWatchIfIdle();
   }
 
   private void finishCompleteRanges(Fetch<Subscription> fetch) {

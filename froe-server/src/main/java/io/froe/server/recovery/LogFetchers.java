@@ -39,6 +39,7 @@ final class LogFetchers {
         new ReplayContext(
             environment,
             new QueueClient(environment, settings, transport, link),
+            new TailReader(environment, settings, worker),
             () -> new PieceFetcher(settings, transport, worker),
             memory,
             environment.createBackgroundExecutor(

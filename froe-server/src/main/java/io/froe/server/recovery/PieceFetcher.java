@@ -42,7 +42,7 @@ final class PieceFetcher {
 
   /** Runs {@code task} on this server and the calling thread, and passes on its blocks. */
   long splitLocally(SplitTask task, BlockConsumer consumer) throws IOException {
-    return fetchPieces(localWorker.runTask(task), task, new CompletableFuture<>(), consumer);
+    return fetchPieces(localWorker.runPrivateTask(task), task, new CompletableFuture<>(), consumer);
   }
 
   /** Returns the number of bytes, after it has passed on every block that {@code task} asks for. */

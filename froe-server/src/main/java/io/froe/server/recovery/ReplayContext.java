@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 record ReplayContext(
     Environment environment,
     QueueClient queue,
+    TailReader tailReader,
     Supplier<PieceFetcher> fetcherFactory,
     ReplayMemory memory,
     Executor executor,

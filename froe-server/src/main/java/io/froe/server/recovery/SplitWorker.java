@@ -50,6 +50,9 @@ public final class SplitWorker {
   /** What a standby typically lacks. */
   private static final long MAX_SMALL_SPAN_BYTES = 2 << 20;
 
+  /** A log's tail has one or two extents, and its tasks mostly wait for the network. */
+  private static final int PRIVATE_THREAD_COUNT = 4;
+
   /** The part of the worker's memory for open blocks; outputs get the rest. */
   private static final double BUFFER_FRACTION = 0.1;
 
@@ -66,6 +69,7 @@ public final class SplitWorker {
   /** Has a normal priority, because a warm recovery must not wait for idle processors. */
   private final Executor smallTaskExecutor;
 
+  private final Executor privateTaskExecutor;
   private final Executor deleteExecutor;
   private final BulkStreams bulkStreams;
 
@@ -102,6 +106,7 @@ public final class SplitWorker {
             bufferBytes / threadCount);
     taskExecutor = environment.createBackgroundExecutor("split-task", threadCount);
     smallTaskExecutor = environment.createExecutor("split-small", threadCount);
+    privateTaskExecutor = environment.createExecutor("split-private", PRIVATE_THREAD_COUNT);
     deleteExecutor = environment.createBackgroundExecutor("split-delete", 1);
     bulkStreams = transport.getBulkStreams();
     queue = new QueueClient(environment, settings, transport, link);
@@ -135,9 +140,17 @@ public final class SplitWorker {
         .equals(HostAndPort.fromString(address.getEndpoint()).getHost());
   }
 
-  /** Runs {@code task} on the calling thread, without a claim. Blocks. */
-  TaskOutput runTask(SplitTask task) throws IOException {
-    return describeOutput(runner.runTask(task));
+  /**
+   * Runs {@code task} on the calling thread, without a claim. The output is never reported, because
+   * it lacks the epochs of other servers. Blocks.
+   */
+  TaskOutput runPrivateTask(SplitTask task) throws IOException {
+    return describeOutput(runner.runTask(task, /* isPrivate= */ true));
+  }
+
+  /** Like {@link #runPrivateTask}, on a thread that no claimed task occupies. */
+  CompletableFuture<TaskOutput> startPrivateTask(SplitTask task) {
+    return Environment.submitTask(privateTaskExecutor, () -> runPrivateTask(task));
   }
 
   MemoryBudget getLargeRecordBudget() {
@@ -230,7 +243,7 @@ public final class SplitWorker {
     ReportAttemptsRequest.Builder report = ReportAttemptsRequest.newBuilder();
     long startNanos = environment.getMonotonicNanos();
     try {
-      report.addOutputs(runTask(task));
+      report.addOutputs(describeOutput(runner.runTask(task, /* isPrivate= */ false)));
       if (logger.isDebugEnabled()) {
         long millis = (environment.getMonotonicNanos() - startNanos) / 1_000_000;
         logger.debug("Split {} in {} ms", describeSpan(task.getSpan()), millis);

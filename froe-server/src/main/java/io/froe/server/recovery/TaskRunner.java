@@ -45,12 +45,16 @@ final class TaskRunner {
     rateLimitEndNanos = environment.getMonotonicNanos();
   }
 
-  /** Returns the output, which is then in the store. Blocks. */
-  SplitOutput runTask(SplitTask task) throws IOException {
+  /**
+   * Returns the output, which is then in the store. Blocks.
+   *
+   * @param isPrivate whether only this server will use the output
+   */
+  SplitOutput runTask(SplitTask task, boolean isPrivate) throws IOException {
     LogPartitioner partitioner = takePartitioner();
     try (OutputStore.Writer writer = outputs.createWriter(environment.nextRandomLong(), task);
         MemoryReservation reservation = new MemoryReservation(largeRecordBudget)) {
-      environment.reachProbe("split.attempt-started");
+      environment.reachProbe(isPrivate ? "split.private-started" : "split.attempt-started");
       partitioner.runTask(
           fileStore,
           task,
@@ -62,8 +66,8 @@ final class TaskRunner {
             }
             writer.addBlock(epoch, block, length);
           });
-      environment.reachProbe("split.attempt-written");
-      return writer.commitOutput();
+      environment.reachProbe(isPrivate ? "split.private-written" : "split.attempt-written");
+      return writer.commitOutput(isPrivate);
     } finally {
       synchronized (this) {
         idlePartitioners.push(partitioner);

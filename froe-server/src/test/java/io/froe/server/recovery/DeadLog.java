@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import io.froe.log.seal.LogSealer;
 import io.froe.log.write.LogWriter;
+import io.froe.protocol.LogExtent;
 import io.froe.protocol.SealedLog;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.StorePaths;
@@ -133,6 +134,13 @@ final class DeadLog {
                   extent -> {});
     }
     return sealedLog;
+  }
+
+  /** Makes readers open each file by its path, as they do for a log of HDFS files. */
+  void removeLocators() throws IOException {
+    SealedLog.Builder log = getSealedLog().toBuilder();
+    log.getExtentsBuilderList().forEach(LogExtent.Builder::clearLocator);
+    sealedLog = log.build();
   }
 
   private void syncLog() throws IOException {

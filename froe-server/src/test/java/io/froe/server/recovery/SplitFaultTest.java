@@ -44,6 +44,9 @@ class SplitFaultTest extends RecoveryTestBase {
       FileOperation step, boolean resumesAfterOpen) throws IOException {
     startCluster(Map.of());
     log.getSealedLog();
+    if (step == FileOperation.OPEN) {
+      log.removeLocators();
+    }
     Breakpoint attempt = cluster.hdfs.addBreakpoint(step, "sealed");
     startRecovery();
     simulation.runUntil(() -> simulation.getProbeCount("split.claim-expired") > 0, HEAL_TIMEOUT);
@@ -235,7 +238,7 @@ class SplitFaultTest extends RecoveryTestBase {
       expectedRowsByRange.put(id, new TreeMap<>());
       log.writeEdits(id, 3, expectedRowsByRange.get(id));
     }
-    log.getSealedLog();
+    log.removeLocators();
     List<String> openedPaths = new ArrayList<>();
     cluster.hdfs.addFaultInjector(
         (process, operation, path) -> {
@@ -270,7 +273,7 @@ class SplitFaultTest extends RecoveryTestBase {
         .setPath(file.getPath())
         .setFileLength(file.getLength())
         .setEnd(file.getLength());
-    TaskOutput output = worker.runTask(task.build());
+    TaskOutput output = worker.runPrivateTask(task.build());
     List<byte[]> frames = new ArrayList<>();
     worker.readAllBlocks(
         FetchBlocksRequest.newBuilder()

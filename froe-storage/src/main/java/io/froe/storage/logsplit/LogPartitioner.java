@@ -62,7 +62,11 @@ public final class LogPartitioner {
     LogSpan span = task.getSpan();
     LogReader.read(
         fileStore,
-        LogExtent.newBuilder().setPath(span.getPath()).setLength(span.getFileLength()).build(),
+        LogExtent.newBuilder()
+            .setPath(span.getPath())
+            .setLength(span.getFileLength())
+            .setLocator(task.getLocator())
+            .build(),
         span.getStart(),
         span.getEnd(),
         reservation,

@@ -30,6 +30,7 @@ public final class OutputStore {
   private static final class LogOutputs {
     final SlabAllocator allocator;
     final Map<Long, SplitOutput> outputsById = new LinkedHashMap<>();
+    final Map<Long, SplitOutput> privateOutputsById = new LinkedHashMap<>();
     final List<ScratchFile> files = new ArrayList<>();
     boolean isDeleted;
 
@@ -52,7 +53,9 @@ public final class OutputStore {
 
   public synchronized @Nullable SplitOutput findOutput(long incarnation, long outputId) {
     LogOutputs log = logs.get(incarnation);
-    return log == null ? null : log.outputsById.get(outputId);
+    return log == null
+        ? null
+        : log.outputsById.getOrDefault(outputId, log.privateOutputsById.get(outputId));
   }
 
   public synchronized List<SplitOutput> getOutputs(long incarnation) {
@@ -135,10 +138,15 @@ public final class OutputStore {
     }
 
     public SplitOutput commitOutput() throws IOException {
+      return commitOutput(/* isPrivate= */ false);
+    }
+
+    /** With {@code isPrivate}, {@link OutputStore#getOutputs} omits the output. */
+    public SplitOutput commitOutput(boolean isPrivate) throws IOException {
       SplitOutput output = new SplitOutput(outputId, task, List.copyOf(blocks));
       synchronized (OutputStore.this) {
         checkNotDeleted(log);
-        log.outputsById.put(outputId, output);
+        (isPrivate ? log.privateOutputsById : log.outputsById).put(outputId, output);
         if (uncommittedFile != null) {
           log.files.add(uncommittedFile);
           uncommittedFile = null;
