@@ -82,10 +82,27 @@ final class RouteArray {
     return low - 1;
   }
 
+  /** Returns null unless this array has a route of the same range and keys as {@code route}. */
+  @Nullable RouteArray tryReplaceRoute(RangeRoute route) {
+    int index = findIndex(route.getStartKey(), /* isBeforeKey= */ false);
+    RangeRoute previous = routes[index];
+    if (previous.getRangeId() != route.getRangeId()
+        || previous.getIsMissing()
+        || !previous.getStartKey().equals(route.getStartKey())
+        || !previous.getEndKey().equals(route.getEndKey())) {
+      return null;
+    }
+    RangeRoute[] changedRoutes = routes.clone();
+    changedRoutes[index] = route;
+    return new RouteArray(this, changedRoutes);
+  }
+
   /** Returns this object if {@code changes} has none of its ranges. */
   RouteArray withOwners(OwnerChanges changes) {
     RangeRoute[] changedRoutes = null;
-    for (int index = 0; index < rangeIds.length; index++) {
+    for (int index = changes.findCandidateIndex(rangeIds, 0);
+        index < rangeIds.length;
+        index = changes.findCandidateIndex(rangeIds, index + 1)) {
       RangeRoute change = changes.findChange(rangeIds[index]);
       if (change != null) {
         changedRoutes = changedRoutes == null ? routes.clone() : changedRoutes;

@@ -31,6 +31,8 @@ public final class TableRoutes {
   private final TableDescriptor table;
   private final Consumer<RouteLookup> gapListener;
   private final RouteArray[] arrays;
+
+  /** Only the start keys of these are current. */
   private final RouteArray firstRoutes;
 
   /** Creates a table that consists of one gap. */
@@ -50,6 +52,14 @@ public final class TableRoutes {
     this.gapListener = gapListener;
     this.arrays = arrays.toArray(RouteArray[]::new);
     firstRoutes = new RouteArray(Lists.transform(arrays, array -> array.getRoute(0)));
+  }
+
+  /** {@code arrays} must have the keys of those of {@code original}. */
+  private TableRoutes(TableRoutes original, RouteArray[] arrays) {
+    table = original.table;
+    gapListener = original.gapListener;
+    firstRoutes = original.firstRoutes;
+    this.arrays = arrays;
   }
 
   public TableDescriptor getTable() {
@@ -123,12 +133,30 @@ public final class TableRoutes {
   }
 
   TableRoutes withOwners(OwnerChanges changes) {
-    return new TableRoutes(
-        table, gapListener, Arrays.stream(arrays).map(array -> array.withOwners(changes)).toList());
+    RouteArray[] newArrays = new RouteArray[arrays.length];
+    Arrays.setAll(newArrays, index -> arrays[index].withOwners(changes));
+    return new TableRoutes(this, newArrays);
   }
 
   /** Returns a copy in which {@code replacements} replace every route that they overlap. */
   TableRoutes withRoutes(List<RangeRoute> replacements) {
+    // A new owner leaves the keys alone, so it costs only a copy of one array's references.
+    RouteArray[] newArrays = arrays.clone();
+    List<RangeRoute> reshapingRoutes = new ArrayList<>();
+    for (RangeRoute route : replacements) {
+      int index = findStartArray(route);
+      RouteArray array = newArrays[index].tryReplaceRoute(route);
+      if (array == null) {
+        reshapingRoutes.add(route);
+      } else {
+        newArrays[index] = array;
+      }
+    }
+    TableRoutes result = new TableRoutes(this, newArrays);
+    return reshapingRoutes.isEmpty() ? result : result.overlayRoutes(reshapingRoutes);
+  }
+
+  private TableRoutes overlayRoutes(List<RangeRoute> replacements) {
     List<RangeRoute> sorted = new ArrayList<>(replacements);
     sorted.sort(Comparator.comparing(RangeRoute::getStartKey, RowKeys::compareKeys));
     List<RouteArray> newArrays = new ArrayList<>();

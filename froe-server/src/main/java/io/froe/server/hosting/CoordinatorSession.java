@@ -17,6 +17,7 @@ import io.grpc.Status;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,11 @@ import org.slf4j.LoggerFactory;
  */
 public final class CoordinatorSession implements CoordinatorLink {
   private static final Logger logger = LoggerFactory.getLogger(CoordinatorSession.class);
+
+  /** Of the messages that wait for the event thread. */
+  private static final long MAX_READ_AHEAD_BYTES = 256 << 10;
+
+  private static final int MESSAGE_OVERHEAD_BYTES = 8 << 10;
 
   private final Environment environment;
   private final Executor eventThread;
@@ -132,6 +138,7 @@ public final class CoordinatorSession implements CoordinatorLink {
   private final class Stream extends ClientCall.Listener<CoordinatorMessage> {
     private final ClientCall<ServerMessage, CoordinatorMessage> call;
     private final Consumer<CoordinatorMessage> receiver;
+    private final AtomicLong queuedBytes = new AtomicLong();
     private boolean isAccepted;
 
     Stream(
@@ -142,7 +149,20 @@ public final class CoordinatorSession implements CoordinatorLink {
 
     @Override
     public void onMessage(CoordinatorMessage message) {
-      runIfCurrent(() -> receiveMessage(message));
+      // Without read-ahead, each message of a burst would wait for two switches of threads.
+      int byteCount = message.getSerializedSize() + MESSAGE_OVERHEAD_BYTES;
+      boolean readsAhead = queuedBytes.addAndGet(byteCount) <= MAX_READ_AHEAD_BYTES;
+      runIfCurrent(
+          () -> {
+            queuedBytes.addAndGet(-byteCount);
+            receiveMessage(message);
+            if (!readsAhead && stream == this) {
+              call.request(1);
+            }
+          });
+      if (readsAhead) {
+        call.request(1);
+      }
     }
 
     @Override
@@ -177,7 +197,6 @@ public final class CoordinatorSession implements CoordinatorLink {
         logger.info("Connected to the coordinator of term={}", version.getTerm());
         connectListeners.forEach(Runnable::run);
       }
-      call.request(1);
     }
 
     private void scheduleReconnect() {

@@ -6,6 +6,7 @@ import io.froe.protocol.PendingLog;
 import io.froe.protocol.RangeDescriptor;
 import io.froe.protocol.SealedLog;
 import io.froe.protocol.SequenceNumber;
+import io.froe.runtime.Cancellable;
 import io.froe.storage.cell.CellSource;
 import io.froe.storage.logsplit.ReplayMemory;
 import io.froe.storage.logsplit.RunAssembler;
@@ -37,6 +38,7 @@ final class RangeReplay {
 
   // Guarded by the lock of RangeReplayer.
   final Map<Long, StandbyLoader.Load> loadsByEpoch = new HashMap<>();
+  Cancellable cleanup = () -> {};
   boolean isAwaited;
   boolean isFinished;
 

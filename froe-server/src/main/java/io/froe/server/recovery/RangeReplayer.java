@@ -116,11 +116,13 @@ public final class RangeReplayer implements Replayer {
     Map<Long, SealedLog> sealedLogs = selectLogs(descriptor, logsByIncarnation);
     RangeReplay replay = replaysByRangeId.get(descriptor.getId());
     if (replay == null) {
-      RangeReplay prepared = createReplay(descriptor, /* isRepair= */ false);
-      environment.schedule(CLEANUP_DELAY, () -> removeIfUnassigned(prepared));
-      replay = prepared;
+      replay = createReplay(descriptor, /* isRepair= */ false);
+      scheduleCleanup(replay);
     }
     if (replay.findRange() == null && replay.matchesInputs(descriptor, sealedLogs)) {
+      if (!sealedLogs.isEmpty()) {
+        scheduleCleanup(replay);
+      }
       addSealedLogs(replay, sealedLogs);
     }
   }
@@ -236,6 +238,12 @@ public final class RangeReplayer implements Replayer {
     replay.setRange(range);
   }
 
+  /** Replaces any earlier cleanup of {@code replay}. */
+  private void scheduleCleanup(RangeReplay replay) {
+    replay.cleanup.cancel();
+    replay.cleanup = environment.schedule(CLEANUP_DELAY, () -> removeIfUnassigned(replay));
+  }
+
   private synchronized void removeIfUnassigned(RangeReplay replay) {
     if (replay.findRange() == null) {
       removeReplay(replay);
@@ -312,7 +320,7 @@ public final class RangeReplayer implements Replayer {
     addSealedLogs(repair, damaged.getSealedLogs());
     Range range = damaged.findRange();
     if (range == null) {
-      environment.schedule(CLEANUP_DELAY, () -> removeIfUnassigned(repair));
+      scheduleCleanup(repair);
       return;
     }
     assignRange(repair, range);

@@ -41,6 +41,14 @@ final class StandbyCandidates {
     return !hasSameExclusions || routing.getServersCount() + routing.getRemovedServersCount() > 0;
   }
 
+  /** Returns a copy that later messages do not change, for the use of another thread. */
+  StandbyCandidates copyCandidates() {
+    StandbyCandidates copy = new StandbyCandidates(owner);
+    copy.serversByIncarnation.putAll(serversByIncarnation);
+    copy.excludedServers = excludedServers;
+    return copy;
+  }
+
   Set<Long> getServers() {
     return ImmutableSet.copyOf(serversByIncarnation.keySet());
   }

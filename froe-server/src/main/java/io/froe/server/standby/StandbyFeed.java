@@ -34,6 +34,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 
 /**
  * Partitions an owner's acknowledged records by range, in rounds, and sends them to the standbys.
@@ -55,7 +56,7 @@ final class StandbyFeed {
   private final SyncQueue syncs;
   private final Queue<FedRange> newRanges = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isRoundQueued = new AtomicBoolean();
-  private volatile List<ServerAddress> candidates = List.of();
+  private volatile Supplier<List<ServerAddress>> candidates = List::of;
   private volatile Coverage coverage = new Coverage(List.of(), Map.of(), 0);
 
   // Confined to the feed thread.
@@ -116,7 +117,8 @@ final class StandbyFeed {
     newRanges.add(new FedRange(range));
   }
 
-  void setCandidates(List<ServerAddress> orderedCandidates) {
+  /** The next round calls {@code orderedCandidates}, so that no assignment waits for a sort. */
+  void setCandidates(Supplier<List<ServerAddress>> orderedCandidates) {
     candidates = orderedCandidates;
   }
 
@@ -173,7 +175,7 @@ final class StandbyFeed {
         fed.leaveStreams();
       }
     }
-    group.updateMembers(candidates);
+    group.updateMembers(candidates.get());
     for (FedRange fed : rangesByEpoch.values()) {
       if (fed.subscriptions.isEmpty()) {
         group.findLeastUsedMember().ifPresentOrElse(fed::joinStream, fed::skipAssignedEdits);

@@ -1,5 +1,6 @@
 package io.froe.server.standby;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
 import io.froe.protocol.AppendEditsRequest;
 import io.froe.protocol.AppendEditsResponse;
@@ -9,6 +10,7 @@ import io.froe.protocol.ServerAddress;
 import io.froe.protocol.StandbyRange;
 import io.froe.protocol.StandbyServiceGrpc;
 import io.froe.protocol.StandbyUpdate;
+import io.froe.runtime.Environment;
 import io.froe.server.hosting.Standbys;
 import io.froe.storage.range.Range;
 import io.froe.storage.range.WarmFiles;
@@ -21,12 +23,17 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Connects a server's feed to its standbys, and its store to the feeds of other servers. */
 public final class StandbyHosting implements Standbys {
+  /** The assignment of a dead owner's ranges can follow its removal from the routes. */
+  private static final Duration FILE_RETENTION = Duration.ofSeconds(30);
+
+  private final Environment environment;
   private final long incarnation;
   private final StandbyStore store;
   private final StandbyFeed feed;
@@ -40,6 +47,7 @@ public final class StandbyHosting implements Standbys {
   public StandbyHosting(
       RangeContext context, Transport transport, ServerAddress address, StandbyStore store) {
     this.store = store;
+    environment = context.getEnvironment();
     incarnation = address.getIncarnation();
     feed = new StandbyFeed(context, transport, incarnation);
     candidates = new StandbyCandidates(address);
@@ -67,13 +75,18 @@ public final class StandbyHosting implements Standbys {
   @Override
   public void addRange(Range range) {
     feed.addRange(range);
+    // The range has its own references now, and must be able to release a compacted file.
+    range
+        .getDescriptor()
+        .getPendingLogsList()
+        .forEach(log -> warmFiles.releaseRange(log.getIncarnation(), log.getEpoch()));
   }
 
   @Override
   public void applyMessage(CoordinatorMessage message) {
     boolean hasServerChange = candidates.applyMessage(message);
     if (hasServerChange) {
-      feed.setCandidates(candidates.orderCandidates());
+      feed.setCandidates(Suppliers.memoize(candidates.copyCandidates()::orderCandidates));
       setKnownServers(candidates.getServers());
     }
     if (hasServerChange || message.getAssignmentsCount() > 0) {
@@ -116,7 +129,10 @@ public final class StandbyHosting implements Standbys {
 
   private synchronized void setKnownServers(Set<Long> servers) {
     Sets.difference(knownServers, servers)
-        .forEach(owner -> warmFiles.updateRanges(owner, List.of()));
+        .forEach(
+            owner ->
+                environment.schedule(
+                    FILE_RETENTION, () -> warmFiles.updateRanges(owner, List.of())));
     knownServers = servers;
   }
 

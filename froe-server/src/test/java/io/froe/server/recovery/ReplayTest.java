@@ -206,6 +206,23 @@ class ReplayTest extends RecoveryTestBase {
   }
 
   @Test
+  void keepsAPreparedReplayForTenSecondsAfterASlowSeal() throws IOException {
+    startCluster(Map.of());
+    cluster.splitLog(log);
+    for (var sealedLogs :
+        List.of(Map.<Long, SealedLog>of(), Map.of(log.incarnation, log.getSealedLog()))) {
+      getOwner().replayer.prepareReplay(describeRange(1).build(), sealedLogs);
+      getOwner().replayer.startReplays();
+      simulation.runFor(Duration.ofSeconds(6));
+    }
+
+    startRecovery();
+
+    assertRecovered();
+    assertThat(simulation.getProbeCount("replay.preparation-used")).isOne();
+  }
+
+  @Test
   void freesAPreparedReplayWhoseRangeGoesElsewhere() throws IOException {
     startCluster(Map.of());
     cluster.splitLog(log);

@@ -56,6 +56,13 @@ public final class WarmFiles {
     }
   }
 
+  public synchronized void releaseRange(long owner, long epoch) {
+    List<DataFile> files = filesByOwnerAndEpoch.getOrDefault(owner, new TreeMap<>()).remove(epoch);
+    if (files != null) {
+      files.forEach(file -> openFiles.releaseFile(file.getId()));
+    }
+  }
+
   private void loadTables() {
     for (SsTable table = takeUnloadedTable(); table != null; table = takeUnloadedTable()) {
       try {

@@ -2,6 +2,7 @@ package io.froe.storage.standby;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Doubles;
 import com.google.protobuf.ByteString;
 import io.froe.log.LogPositions;
 import io.froe.protocol.LogPosition;
@@ -25,6 +26,11 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread-safe. Does no I/O.
  */
 final class StandbyLog {
+  // A spool gets its full size with this many ranges, or with this many runs in one range.
+  private static final int FULL_SPOOL_RANGE_COUNT = 40;
+  private static final int FULL_SPOOL_RUN_COUNT = 64;
+  private static final double MIN_SPOOL_FRACTION = 0.25;
+
   final long owner;
   final long streamId;
   private final Map<Long, RangeCopy> rangesByEpoch = new TreeMap<>();
@@ -73,7 +79,7 @@ final class StandbyLog {
 
   /**
    * Applies an update whose {@code bundle} is in the open file, and closes that at {@code
-   * sortBytes}.
+   * sortBytes} at the latest.
    *
    * @return whether the update adds or removes a range
    */
@@ -93,12 +99,26 @@ final class StandbyLog {
     if (!bundle.isEmpty()) {
       Spool spool = spools.getLast();
       spool.addBundle(bundle);
-      if (spool.contentLength >= sortBytes) {
+      if (spool.contentLength >= computeSpoolLimit(sortBytes)) {
         spool.finalCounters =
             ImmutableMap.copyOf(Maps.transformValues(rangesByEpoch, copy -> copy.lastCounter));
       }
     }
     return hasNewRange || !removedRanges.isEmpty();
+  }
+
+  /**
+   * A recovery decodes the open spool and opens each run, so a smaller spool saves time while it
+   * makes few runs.
+   */
+  private long computeSpoolLimit(long sortBytes) {
+    int maxRunCount =
+        rangesByEpoch.values().stream().mapToInt(copy -> copy.runs.size()).max().orElse(0);
+    double fraction =
+        Math.max(
+            (double) rangesByEpoch.size() / FULL_SPOOL_RANGE_COUNT,
+            (double) (maxRunCount + spools.size()) / FULL_SPOOL_RUN_COUNT);
+    return (long) (sortBytes * Doubles.constrainToRange(fraction, MIN_SPOOL_FRACTION, 1));
   }
 
   /** Returns null if no spool is closed. One sort at a time may run. */

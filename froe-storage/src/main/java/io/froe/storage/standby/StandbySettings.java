@@ -21,7 +21,7 @@ public final class StandbySettings {
       Setting.defineSize(
           "standby.sort-size",
           "32MB",
-          "Uncompressed edits of one owner that a standby sorts at once, into one run for each range.");
+          "Most uncompressed edits of one owner that a standby sorts at once, into one run for each range. With few ranges and runs it sorts from a quarter of this.");
 
   private static final int UNITS_PER_BUDGET = 12;
 

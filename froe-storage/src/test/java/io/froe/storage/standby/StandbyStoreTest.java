@@ -157,6 +157,26 @@ class StandbyStoreTest {
     return recoverSortedRun(0).tokens().takeChanges();
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 1", "10, 1", "40, 0"})
+  void sortsAHalfFullSpoolOnlyIfThatMakesFewRuns(int rangeCount, int expectedSortCount)
+      throws Exception {
+    byte[] block =
+        TestEdits.createBlock(
+            List.of(TestEdits.createWideEdit(EPOCH, 1, /* keyLength= */ 500, /* cellCount= */ 1)));
+    BlockBundle bundle = new BlockBundle();
+    bundle.addBlock(block, block.length);
+    StandbyUpdate.Builder update = createUpdate(0).setBundle(bundle.finishBundle());
+    for (int index = 0; index < rangeCount; index++) {
+      update.addRangesBuilder().setEpoch(EPOCH + index).setLastCounter(index == 0 ? 1 : 0);
+    }
+
+    simulation.await(store.appendEdits(List.of(update.build())));
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(simulation.getProbeCount("standby.sort-finished")).isEqualTo(expectedSortCount);
+  }
+
   @Test
   void limitsTheSourcesOfARangeWithManySmallRuns() throws Exception {
     int runCount = 400;
