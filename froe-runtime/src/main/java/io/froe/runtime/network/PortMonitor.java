@@ -1,12 +1,13 @@
 package io.froe.runtime.network;
 
 import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.MoreExecutors;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * Probes one port until it is closed, for the roles that must act while no coordinator is active.
  *
  * <p>The host is silent once it has answered no probe for the timeout, while most witnesses
- * answered each time. A fault of this host's own link is therefore no silence. Thread-safe.
+ * answered each time. A fault of this host's own link is therefore no silence. Nor is a delay: each
+ * probe waits for the whole timeout, beside those of later rounds. Thread-safe.
  */
 public final class PortMonitor implements AutoCloseable {
   private static final Duration INTERVAL = Duration.ofMillis(200);
@@ -25,11 +27,15 @@ public final class PortMonitor implements AutoCloseable {
   private final PortProber prober;
   private final String endpoint;
   private final List<String> witnessEndpoints;
-  private final long requiredSilentCount;
+  private final Duration timeout;
   private final Consumer<PortState> listener;
+  private final Executor executor = MoreExecutors.newSequentialExecutor(Runnable::run);
 
-  // Only one round of probes runs at a time.
+  // Confined to `executor`.
+  private long startedRound;
+  private long answeredRound;
   private int silentCount;
+
   private volatile @Nullable PortState state;
   private volatile boolean isClosed;
 
@@ -43,7 +49,7 @@ public final class PortMonitor implements AutoCloseable {
     this.endpoint = endpoint;
     this.witnessEndpoints = witnessEndpoints;
     this.listener = listener;
-    requiredSilentCount = timeout.dividedBy(INTERVAL);
+    this.timeout = timeout;
   }
 
   /**
@@ -88,7 +94,7 @@ public final class PortMonitor implements AutoCloseable {
   }
 
   private PortMonitor startRounds() {
-    startRound();
+    executor.execute(this::startRound);
     return this;
   }
 
@@ -96,24 +102,39 @@ public final class PortMonitor implements AutoCloseable {
     if (isClosed) {
       return;
     }
+    long round = ++startedRound;
     boolean isConfirming = silentCount > 0;
-    probePorts(Collections.nCopies(isConfirming ? CONFIRMING_PROBE_COUNT : 1, endpoint))
-        .thenAcceptBoth(probePorts(isConfirming ? witnessEndpoints : List.of()), this::finishRound)
-        .runAfterBoth(prober.createDelay(INTERVAL), this::startRound);
+    for (int count = 0; count < (isConfirming ? CONFIRMING_PROBE_COUNT : 1); count++) {
+      prober
+          .probePort(endpoint, timeout)
+          .thenAcceptAsync(answer -> recordAnswer(round, answer), executor);
+    }
+    countAnswers(isConfirming ? witnessEndpoints : List.of())
+        .thenAcceptBothAsync(
+            prober.createDelay(INTERVAL),
+            (witnessCount, unused) -> finishRound(round, witnessCount),
+            executor);
   }
 
-  private void finishRound(List<PortState> answers, List<PortState> witnessAnswers) {
-    if (!answers.isEmpty()) {
+  /** An answer ends the silence even if its round is over. */
+  private void recordAnswer(long round, PortState answer) {
+    if (answer != PortState.SILENT && round > answeredRound) {
+      answeredRound = round;
       silentCount = 0;
-      setState(answers.get(0));
-      return;
+      setState(answer);
     }
-    boolean hasWitnesses =
-        witnessEndpoints.isEmpty() || 2 * witnessAnswers.size() > witnessEndpoints.size();
-    silentCount = hasWitnesses ? silentCount + 1 : 1;
-    if (silentCount >= requiredSilentCount) {
-      setState(PortState.SILENT);
+  }
+
+  private void finishRound(long round, long witnessCount) {
+    if (answeredRound < round) {
+      boolean hasWitnesses =
+          witnessEndpoints.isEmpty() || 2 * witnessCount > witnessEndpoints.size();
+      silentCount = hasWitnesses ? silentCount + 1 : 1;
+      if (silentCount >= timeout.dividedBy(INTERVAL)) {
+        setState(PortState.SILENT);
+      }
     }
+    startRound();
   }
 
   private void setState(PortState newState) {
@@ -123,16 +144,12 @@ public final class PortMonitor implements AutoCloseable {
     }
   }
 
-  /** Completes with the states of the ports that are not silent. */
-  private CompletableFuture<List<PortState>> probePorts(List<String> endpoints) {
+  /** Completes with the number of {@code endpoints} that answer within the interval. */
+  private CompletableFuture<Long> countAnswers(List<String> endpoints) {
     List<CompletableFuture<PortState>> probes =
         endpoints.stream().map(each -> prober.probePort(each, INTERVAL)).toList();
     return CompletableFuture.allOf(probes.toArray(CompletableFuture<?>[]::new))
         .thenApply(
-            unused ->
-                probes.stream()
-                    .map(CompletableFuture::join)
-                    .filter(each -> each != PortState.SILENT)
-                    .toList());
+            unused -> probes.stream().filter(probe -> probe.join() != PortState.SILENT).count());
   }
 }

@@ -35,6 +35,12 @@ public final class PortProbes {
         () -> connectOnce(endpoint, timeout, /* awaitsProcess= */ false), EXECUTOR);
   }
 
+  /** Like {@link #probePort}, but a port is open only if the listening process reacts. */
+  public static CompletableFuture<PortState> probeProcess(String endpoint, Duration timeout) {
+    return CompletableFuture.supplyAsync(
+        () -> connectOnce(endpoint, timeout, /* awaitsProcess= */ true), EXECUTOR);
+  }
+
   /**
    * Completes with the time, up to {@code timeout}, until the listening process has reacted to an
    * empty connection. A server of any protocol sends a greeting or closes it. Never blocks.

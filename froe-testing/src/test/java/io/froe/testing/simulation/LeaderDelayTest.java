@@ -6,7 +6,6 @@ import io.froe.simulation.LinkQuality;
 import io.froe.simulation.Simulation;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The active coordinator's host delays its packets for 2 s, and loses none. */
 final class LeaderDelayTest {
@@ -16,11 +15,18 @@ final class LeaderDelayTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/short-delay-counts-as-silence.md",
-      withExceptions = AssertionError.class)
   void keepsALeaderWhoseDelayIsAboveTheProbeInterval() {
     assertThat(countTakeovers(Duration.ofMillis(250))).as("takeovers").isZero();
+  }
+
+  @Test
+  void keepsALeaderWhoseDelayIsJustBelowTheSilenceTimeout() {
+    assertThat(countTakeovers(Duration.ofMillis(900))).as("takeovers").isZero();
+  }
+
+  @Test
+  void replacesALeaderWhoseDelayExceedsTheSilenceTimeout() {
+    assertThat(countTakeovers(Duration.ofMillis(1100))).as("takeovers").isOne();
   }
 
   private static long countTakeovers(Duration delay) {
