@@ -55,6 +55,7 @@ public final class Coordinator {
   /** Longer than a NameNode failover. */
   private static final Duration STORE_SILENCE_TIMEOUT = Duration.ofSeconds(15);
 
+  private static final Duration CONNECTION_INTERVAL = Duration.ofSeconds(5);
   private static final Duration MIRROR_CHECK_INTERVAL = Duration.ofSeconds(5);
   private static final Duration MIRROR_STALL_TIMEOUT = Duration.ofSeconds(18);
 
@@ -65,8 +66,10 @@ public final class Coordinator {
   private final CatalogStore store;
   private final CoordinatorGauges gauges = new CoordinatorGauges();
   private final Executor eventThread;
-  // The only thread that uses `store`.
-  private final Executor storeThread;
+  private final Executor takeoverThread;
+  private final Executor followThread;
+  private final Executor connectionThread;
+  private final ServerAnnouncer announcer;
   private final Executor storeCheckThread;
   // The only thread that uses `mirrorCheck`.
   private final Executor mirrorCheckThread;
@@ -97,7 +100,13 @@ public final class Coordinator {
             environment, process.settings(), process.fileStore(), () -> lockView.holders());
     eventThread = environment.createExecutor("coordinator", 1);
     storeCheckThread = environment.createExecutor("store-check", 1);
-    storeThread = environment.createExecutor("catalog-load", 1);
+    takeoverThread = environment.createExecutor("catalog-load", 1);
+    followThread = environment.createExecutor("catalog-follow", 1);
+    connectionThread = environment.createExecutor("standby-connect", 1);
+    announcer =
+        new ServerAnnouncer(
+            environment.createExecutor("announce", 1),
+            RuntimeSettings.getEndpoint(process.settings()));
     mirrorCheckThread = environment.createExecutor("mirror-check", 1);
     mirrorCheck = new MirrorStallCheck(process.fileStore());
   }
@@ -123,6 +132,8 @@ public final class Coordinator {
             lockService,
             clusterTransport);
     coordinator.startServices(settings);
+    // A standby has no cluster ID yet, and must not adopt that of a process at a reused endpoint.
+    coordinator.scheduleConnections(transport);
     return coordinator;
   }
 
@@ -302,15 +313,16 @@ public final class Coordinator {
       loop.addStopListener(this::endTerm);
       // The predecessor's rack may be silent. Finding that overlaps the NameNode's failover.
       storeCheckThread.execute(process.fileStore()::probeStorageNodes);
-      storeThread.execute(() -> takeOver(loop));
+      takeoverThread.execute(() -> takeOver(loop));
     }
   }
 
   private void takeOver(EventLoop loop) {
     long startNanos = environment.getMonotonicNanos();
     try {
-      transport.setClusterId(store.loadClusterId());
-      CatalogLog log = store.takeOver(loop, () -> isElected, this::reportTakeoverFailure);
+      CatalogLog log =
+          store.takeOver(
+              loop, () -> isElected, transport::setClusterId, this::reportTakeoverFailure);
       loop.execute(() -> activateTerm(log, startNanos));
     } catch (UnsupportedVersionException e) {
       environment.halt(String.valueOf(e.getMessage()), null);
@@ -339,6 +351,9 @@ public final class Coordinator {
   private void activateTerm(CatalogLog log, long startNanos) {
     ActiveTerm term = ActiveTerm.startTerm(process, log, () -> lockView, () -> isElected);
     activeTerm = Optional.of(term);
+    // Only now are the servers' sessions and reports accepted.
+    announcer.announceTerm(
+        transport, log.getCatalog().listLiveEndpoints(), log.getCatalog().getVersion().getTerm());
     takeoverFailure = Optional.empty();
     failedCheckCount = 0;
     gauges.followTerm(term.admin());
@@ -382,10 +397,30 @@ public final class Coordinator {
                 }));
   }
 
+  private void scheduleConnections(Transport serverTransport) {
+    environment.schedule(
+        CONNECTION_INTERVAL,
+        () -> connectionThread.execute(() -> openConnections(serverTransport)));
+  }
+
+  /** Otherwise a takeover would begin with hundreds of handshakes, in code that has never run. */
+  private void openConnections(Transport serverTransport) {
+    if (!hasTerm) {
+      announcer.announceTerm(
+          serverTransport, store.listServerEndpoints(), ServerAnnouncer.STANDBY_TERM);
+      try {
+        var unused = process.fileStore().findUnreachableLogServices();
+      } catch (IOException e) {
+        logger.debug("Cannot connect to the DataNodes: {}", e.toString());
+      }
+    }
+    scheduleConnections(serverTransport);
+  }
+
   private void scheduleFollow() {
     environment.schedule(
         process.settings().get(CatalogSettings.FOLLOW_INTERVAL),
-        () -> storeThread.execute(this::followCatalog));
+        () -> followThread.execute(this::followCatalog));
   }
 
   private void followCatalog() {

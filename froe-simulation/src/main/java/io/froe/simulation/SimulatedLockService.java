@@ -138,6 +138,7 @@ public final class SimulatedLockService {
     private @Nullable LeaderMonitor monitor;
     private @Nullable Session monitoredLeader;
     private long lastContactNanos = simulation.getNowNanos();
+    private long lastMonitorCheckNanos;
     private long reconnectTimeNanos;
     private long lastDeliveryNanos;
     private boolean isExpired;
@@ -184,7 +185,16 @@ public final class SimulatedLockService {
     }
 
     private @Nullable Boolean findLeadership() {
-      return isReachable() ? Boolean.valueOf(electionQueue.indexOf(this) == 0) : null;
+      if (isReachable()) {
+        return electionQueue.indexOf(this) == 0;
+      }
+      // The only standby replaces a silent leader without the lock service.
+      boolean replacesLeader =
+          monitor != null
+              && monitor.hasLostHost()
+              && electionQueue.size() == 2
+              && simulation.getNowNanos() - lastMonitorCheckNanos < sessionTimeoutNanos;
+      return replacesLeader ? Boolean.TRUE : null;
     }
 
     private <T> Cancellable addWatch(
@@ -231,6 +241,7 @@ public final class SimulatedLockService {
           || !electionQueue.contains(this)) {
         return;
       }
+      lastMonitorCheckNanos = simulation.getNowNanos();
       Session leader = electionQueue.get(0);
       if (leader != monitoredLeader) {
         if (monitor != null) {

@@ -159,6 +159,13 @@ public final class Catalog {
     listeners.add(listener);
   }
 
+  public List<String> listLiveEndpoints() {
+    return getServers().stream()
+        .filter(CatalogServer::isLive)
+        .map(server -> server.getAddress().getEndpoint())
+        .toList();
+  }
+
   public long getIndex() {
     return index;
   }

@@ -16,19 +16,15 @@ import io.froe.coordinator.session.SessionListener;
 import io.froe.coordinator.session.SessionManager;
 import io.froe.coordinator.store.CatalogLog;
 import io.froe.log.write.TrialLogFile;
-import io.froe.protocol.CoordinatorAnnouncement;
 import io.froe.protocol.HealthReport;
 import io.froe.protocol.HealthVerdicts;
 import io.froe.protocol.Heartbeat;
 import io.froe.protocol.NodeHealth;
 import io.froe.protocol.PeerEvidence;
-import io.froe.protocol.PeerServiceGrpc;
 import io.froe.runtime.Environment;
-import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.transport.Transport;
-import io.froe.transport.UnaryCalls;
 import io.grpc.Status;
 import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -60,7 +56,6 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
   private static final long PREPARATION_SILENCE_MILLIS = 400;
 
   private static final long PREPARATION_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
-  private static final Duration ANNOUNCEMENT_TIMEOUT = Duration.ofSeconds(2);
 
   /** What the monitor needs from the coordinator process. */
   public record Context(
@@ -139,7 +134,6 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
     for (CatalogServer server : catalog.getServers()) {
       if (server.isLive()) {
         view.addServer(server.getAddress(), /* isNew= */ false);
-        announceTerm(server);
         // Most servers reconnect first, and need no check.
         log.getLoop().schedule(FIRST_PORT_CHECK_DELAY, () -> exitDetector.startChecks(server));
       }
@@ -278,18 +272,6 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
       log.startEmptySync();
       context.storeExecutor.execute(context.fileStore::probeStorageNodes);
     }
-  }
-
-  /** One attempt suffices, because the lock service names this coordinator too. */
-  private void announceTerm(CatalogServer server) {
-    UnaryCalls.startCall(
-        context.transport.getChannel(server.getAddress().getEndpoint()),
-        PeerServiceGrpc.getAnnounceCoordinatorMethod(),
-        CoordinatorAnnouncement.newBuilder()
-            .setEndpoint(RuntimeSettings.getEndpoint(context.settings))
-            .setTerm(catalog.getVersion().getTerm())
-            .build(),
-        context.transport.createDeadline(ANNOUNCEMENT_TIMEOUT));
   }
 
   private void handleExit(long incarnation) {

@@ -76,6 +76,12 @@ public record CatalogDirectory(long term, String path) {
     return numbers;
   }
 
+  /** Returns the index of the newest snapshot among a directory's {@code entries}, or 0. */
+  static long findSnapshotIndex(List<FileEntry> entries) {
+    NavigableSet<Long> indexes = parseNumbers(entries, SNAPSHOT_PREFIX);
+    return indexes.isEmpty() ? 0 : indexes.last();
+  }
+
   boolean hasCurrentFormat() {
     return path.endsWith(FORMAT_SUFFIX);
   }

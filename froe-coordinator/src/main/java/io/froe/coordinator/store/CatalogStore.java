@@ -2,11 +2,11 @@ package io.froe.coordinator.store;
 
 import static io.froe.coordinator.store.CatalogDirectory.LOG_PREFIX;
 import static io.froe.coordinator.store.CatalogDirectory.ROOT;
-import static io.froe.coordinator.store.CatalogDirectory.SNAPSHOT_PREFIX;
 import static io.froe.coordinator.store.CatalogDirectory.STAGING_ROOT;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogSnapshot;
 import io.froe.log.seal.LogSealer;
@@ -32,12 +32,12 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,7 +47,9 @@ import org.slf4j.LoggerFactory;
  * <p>Any number of processes may take over at once: the rename of the directory admits one for each
  * term, and fences all earlier terms. A failed takeover can be repeated from its start.
  *
- * <p>Not thread-safe; every method blocks.
+ * <p>The NameNode is slowest just after a failover, so a takeover overlaps its independent calls.
+ *
+ * <p>One follow and one takeover may run at once. Both block.
  */
 public final class CatalogStore {
   private static final Logger logger = LoggerFactory.getLogger(CatalogStore.class);
@@ -65,6 +67,12 @@ public final class CatalogStore {
   /** The newest snapshot's header, and a catalog that has at least its records. */
   private record LoadedSnapshot(SnapshotHeader header, Catalog catalog) {}
 
+  /** What a takeover reads before it fences anything. */
+  private record RootState(
+      long restoreId, CatalogDirectory directory, List<Integer> markedVersions) {}
+
+  private static final int READ_THREAD_COUNT = 16;
+
   private static final RetryPolicy STAGING_RETRY_POLICY =
       new RetryPolicy(Duration.ofMillis(200), Duration.ofMillis(800), /* maxAttemptCount= */ 10);
 
@@ -75,8 +83,10 @@ public final class CatalogStore {
   private final Executor executor;
   private final Supplier<Optional<Set<Long>>> lockHolders;
   private final Executor mirrorExecutor;
-  private @Nullable StandbyCatalog standby;
-  private long restoreId;
+  private final Executor readExecutor;
+  private final CatalogFollower follower;
+  // Confined to the takeover.
+  private long lastRestoreId;
   private boolean hasLoadFailed;
 
   public CatalogStore(
@@ -90,45 +100,46 @@ public final class CatalogStore {
     this.fileStore = fileStore;
     sealer = new LogSealer(environment, fileStore, this.settings);
     executor = environment.createExecutor("catalog-files", 4);
+    readExecutor = environment.createExecutor("catalog-read", READ_THREAD_COUNT);
+    follower = new CatalogFollower(environment, fileStore);
     mirrorExecutor =
         environment.createExecutor("catalog-mirror", 4 * MirrorWriter.MAX_ATTEMPT_COUNT);
   }
 
   /**
    * Brings the standby's catalog up to date, so that a takeover has little to replay. Returns its
-   * index. It skips the remaining reads once {@code isTakingOver}, because the takeover waits for
-   * them.
+   * index. It skips the remaining reads once {@code isTakingOver}.
    */
   public long followCatalog(BooleanSupplier isTakingOver) throws IOException {
-    updateRestoreId();
-    List<FileEntry> rootEntries = fileStore.listDirectory(ROOT);
-    ClusterVersion version = environment.getClusterVersion();
-    if (VersionMarkers.parseVersion(rootEntries) > version.getNumber()) {
-      version.acceptNumber(VersionMarkers.findVersion(fileStore));
-    }
-    CatalogDirectory directory = CatalogDirectory.parseCurrent(rootEntries);
-    long snapshotIndex = findSnapshotIndex(fileStore.listDirectory(directory.path()));
-    if (standby != null) {
-      standby.followLog(fileStore, directory, snapshotIndex, isTakingOver);
-    }
-    return loadSnapshotIfAhead(directory, snapshotIndex).getCatalog().getIndex();
+    return follower.followCatalog(isTakingOver);
+  }
+
+  /** Returns the live servers of the standby's catalog. */
+  public List<String> listServerEndpoints() {
+    return follower.listServerEndpoints();
   }
 
   /**
    * Starts the next term, and returns once its first record is durable. {@code loop} is stopped
    * when a successor fences the term; if this method throws, the caller stops it.
    *
+   * @param onClusterId gets the ID of the cluster in this file store
    * @param onUnreadableFile gets the cause while the takeover waits for a file
    */
   public CatalogLog takeOver(
-      EventLoop loop, BooleanSupplier isElected, Consumer<IOException> onUnreadableFile)
+      EventLoop loop,
+      BooleanSupplier isElected,
+      Consumer<String> onClusterId,
+      Consumer<IOException> onUnreadableFile)
       throws IOException {
-    updateRestoreId();
-    formatIfMissing();
-    List<FileEntry> rootEntries = fileStore.listDirectory(ROOT);
-    List<Integer> markedVersions =
-        List.of(VersionMarkers.parseVersion(rootEntries), VersionMarkers.findVersion(fileStore));
-    CatalogDirectory previous = CatalogDirectory.parseCurrent(rootEntries);
+    long startNanos = environment.getMonotonicNanos();
+    CompletableFuture<String> clusterId = startRead(this::loadClusterId);
+    RootState root = readRoot();
+    onClusterId.accept(environment.await(clusterId));
+    long listedMillis = measureMillisSince(startNanos);
+    long restoreId = root.restoreId;
+    List<Integer> markedVersions = root.markedVersions;
+    CatalogDirectory previous = root.directory;
     boolean isUnsupported =
         !previous.hasCurrentFormat() || Collections.max(markedVersions) < ClusterVersion.PREVIOUS;
     if (isUnsupported && !lockHolders.get().equals(Optional.of(Set.of()))) {
@@ -144,21 +155,30 @@ public final class CatalogStore {
     CatalogDirectory directory =
         new CatalogDirectory(
             term, ROOT + "/" + CatalogDirectory.createName(term, environment.nextRandomLong()));
-    sealer.renameDirectory(previous.path(), directory.path());
-    environment.reachProbe("catalog.takeover-renamed");
-
-    List<FileEntry> entries = fileStore.listDirectory(directory.path());
-    CompletableFuture<Void> mayCreateLog = new CompletableFuture<>();
+    CompletableFuture<Void> mayStageLog = new CompletableFuture<>();
+    CompletableFuture<Void> isRenamed = new CompletableFuture<>();
     CompletableFuture<LogWriter> newWriter =
-        mayCreateLog.thenCompose(
-            unused -> Environment.submitTask(executor, () -> createWriter(directory, loop)));
+        mayStageLog
+            .thenCompose(unused -> Environment.submitTask(executor, this::createStagingDirectory))
+            .thenCombine(isRenamed, (stagedPath, unused) -> stagedPath)
+            .thenCompose(
+                stagedPath ->
+                    Environment.submitTask(
+                        executor, () -> createWriter(stagedPath, directory, loop)));
+    loop.addStopListener(() -> newWriter.thenAccept(LogWriter::close));
     // Creation overlaps the load, unless each retry would leave one more empty log to seal.
     if (!hasLoadFailed) {
-      mayCreateLog.complete(null);
+      mayStageLog.complete(null);
     }
+    sealer.renameDirectory(previous.path(), directory.path());
+    environment.reachProbe("catalog.takeover-renamed");
     hasLoadFailed = true;
-    loop.addStopListener(() -> newWriter.thenAccept(LogWriter::close));
-    LoadedSnapshot snapshot = loadSnapshot(directory, entries);
+    isRenamed.complete(null);
+    long renamedMillis = measureMillisSince(startNanos);
+
+    DurabilityEvidence evidence = new DurabilityEvidence(environment, fileStore, readExecutor);
+    List<FileEntry> entries = fileStore.listDirectory(directory.path());
+    LoadedSnapshot snapshot = loadSnapshot(restoreId, directory, entries);
 
     long loadedIndex = snapshot.catalog.getIndex();
     List<LogExtent> extents = replayLogs(directory, entries, snapshot, onUnreadableFile);
@@ -168,12 +188,11 @@ public final class CatalogStore {
         extents.size(),
         term);
     UnsupportedVersionException.checkVersion(snapshot.catalog.getClusterVersion());
-    MirrorDirectory mirror = new MirrorDirectory(fileStore);
-    mirror.checkComplete(environment, snapshot.catalog);
+    evidence.checkComplete(snapshot.catalog);
     long routingIndex = snapshot.catalog.getRoutingHistory().getLastChangeIndex();
-    long unmirroredIndex = mirror.hasRecord(routingIndex) ? 0 : routingIndex;
+    long unmirroredIndex = evidence.isMirrored(routingIndex) ? 0 : routingIndex;
     hasLoadFailed = false;
-    mayCreateLog.complete(null);
+    mayStageLog.complete(null);
     environment.reachProbe("catalog.takeover-loaded");
 
     TermStarted start =
@@ -183,7 +202,9 @@ public final class CatalogStore {
             .setSnapshotIndex(snapshot.header.getVersion().getIndex())
             .addAllExtents(extents)
             .build();
+    long loadedMillis = measureMillisSince(startNanos);
     LogWriter writer = environment.await(newWriter);
+    long createdMillis = measureMillisSince(startNanos);
     if (fileStore.getRestoreId() != restoreId) {
       throw new IOException("the NameNode has accepted an old disk during the takeover");
     }
@@ -211,6 +232,14 @@ public final class CatalogStore {
     }
     environment.getClusterVersion().acceptNumber(version);
     environment.reachProbe("catalog.takeover-adopted");
+    logger.info(
+        "Adopted the catalog in term={}: listed after {} ms, renamed {} ms, loaded {} ms, new log {} ms, synced {} ms",
+        term,
+        listedMillis,
+        renamedMillis,
+        loadedMillis,
+        createdMillis,
+        measureMillisSince(startNanos));
     for (LogExtent extent : extents) {
       sealer
           .getPrefixCopier()
@@ -232,13 +261,32 @@ public final class CatalogStore {
             environment, settings, fileStore, mirrorExecutor, directory, unmirroredIndex));
   }
 
-  /** Discards the standby's catalog if the file store may have lost some of its records. */
-  private void updateRestoreId() throws IOException {
-    long currentId = fileStore.getRestoreId();
-    if (currentId != restoreId) {
-      standby = null;
-      restoreId = currentId;
+  /** Takes one round trip, unless the catalog is new or the namespace has been restored. */
+  private RootState readRoot() throws IOException {
+    CompletableFuture<Long> restoreId = startRead(fileStore::getRestoreId);
+    CompletableFuture<Integer> version = startRead(() -> VersionMarkers.findVersion(fileStore));
+    List<FileEntry> entries = fileStore.listIfPresent(ROOT);
+    long currentId = environment.await(restoreId);
+    if (currentId != lastRestoreId) {
+      // The listings may precede the restore.
+      lastRestoreId = currentId;
+      return readRoot();
     }
+    int markedVersion = environment.await(version);
+    if (entries.isEmpty()) {
+      formatIfMissing();
+      entries = fileStore.listDirectory(ROOT);
+    }
+    List<Integer> markedVersions = List.of(VersionMarkers.parseVersion(entries), markedVersion);
+    return new RootState(currentId, CatalogDirectory.parseCurrent(entries), markedVersions);
+  }
+
+  private long measureMillisSince(long startNanos) {
+    return Duration.ofNanos(environment.getMonotonicNanos() - startNanos).toMillis();
+  }
+
+  private <T> CompletableFuture<T> startRead(Callable<T> read) {
+    return Environment.submitTask(readExecutor, read);
   }
 
   private void formatIfMissing() throws IOException {
@@ -267,7 +315,7 @@ public final class CatalogStore {
   }
 
   /** Returns the ID of the cluster in this file store, which gets one if it has none. */
-  public String loadClusterId() throws IOException {
+  private String loadClusterId() throws IOException {
     Optional<String> existingId = findClusterId(fileStore);
     if (existingId.isPresent()) {
       return existingId.get();
@@ -285,10 +333,11 @@ public final class CatalogStore {
         .findFirst();
   }
 
-  private LogWriter createWriter(CatalogDirectory directory, EventLoop loop) throws IOException {
+  private LogWriter createWriter(String stagedPath, CatalogDirectory directory, EventLoop loop)
+      throws IOException {
     String logDirectory = directory.getLogDirectory(directory.term());
     // Creating it in place would recreate the parent after a successor has renamed that (F38).
-    sealer.renameDirectory(createStagingDirectory(), logDirectory);
+    sealer.renameDirectory(stagedPath, logDirectory);
     return LogWriter.create(environment, fileStore, settings, logDirectory, e -> loop.stopTerm());
   }
 
@@ -304,40 +353,31 @@ public final class CatalogStore {
         });
   }
 
-  /** Returns the standby's catalog if it has reached the snapshot, or else a new one. */
-  private StandbyCatalog loadSnapshotIfAhead(CatalogDirectory directory, long snapshotIndex)
-      throws IOException {
-    if (standby == null || standby.getCatalog().getIndex() < snapshotIndex) {
-      // Frees the old catalog before the new one is built.
-      standby = null;
-      CatalogSnapshot snapshot = CatalogSnapshot.EMPTY;
-      if (snapshotIndex > 0) {
-        snapshot =
-            SnapshotFile.readSnapshot(
-                fileStore::openFile, directory.getSnapshotFile(snapshotIndex));
-        environment.reachProbe("catalog.snapshot-loaded");
-      }
-      standby = new StandbyCatalog(new Catalog(snapshot));
-    }
-    return standby;
-  }
-
-  private LoadedSnapshot loadSnapshot(CatalogDirectory directory, List<FileEntry> entries)
-      throws IOException {
-    long index = findSnapshotIndex(entries);
+  private LoadedSnapshot loadSnapshot(
+      long restoreId, CatalogDirectory directory, List<FileEntry> entries) throws IOException {
+    long index = CatalogDirectory.findSnapshotIndex(entries);
     SnapshotHeader header =
         index == 0
             ? CatalogSnapshot.EMPTY.header()
             : SnapshotFile.readHeader(fileStore::openFile, directory.getSnapshotFile(index));
-    Catalog catalog = loadSnapshotIfAhead(directory, index).getCatalog();
     // The takeover applies records that are not durable before its own first record is.
-    standby = null;
-    return new LoadedSnapshot(header, catalog);
+    return new LoadedSnapshot(header, follower.takeCatalog(restoreId, directory, index));
   }
 
-  private static long findSnapshotIndex(List<FileEntry> entries) {
-    NavigableSet<Long> indexes = CatalogDirectory.parseNumbers(entries, SNAPSHOT_PREFIX);
-    return indexes.isEmpty() ? 0 : indexes.last();
+  /** Reads all {@code extents} at once. */
+  private LogRecords readExtents(CatalogDirectory directory, List<LogExtent> extents)
+      throws IOException {
+    List<CompletableFuture<LogRecords>> reads =
+        extents.stream()
+            .map(
+                extent ->
+                    startRead(() -> LogRecords.readExtents(fileStore, directory, List.of(extent))))
+            .toList();
+    List<ByteString> records = new ArrayList<>();
+    for (CompletableFuture<LogRecords> read : reads) {
+      records.addAll(environment.await(read).records());
+    }
+    return new LogRecords(records);
   }
 
   /**
@@ -362,6 +402,8 @@ public final class CatalogStore {
         };
     long snapshotTerm = snapshot.header.getVersion().getTerm();
     NavigableSet<Long> terms = CatalogDirectory.parseNumbers(entries, LOG_PREFIX);
+    // This term's own log is created meanwhile, and has no record yet.
+    terms.remove(directory.term());
     if (snapshotTerm > 0) {
       // The seal fails if this log is missing.
       terms.add(snapshotTerm);
@@ -379,7 +421,7 @@ public final class CatalogStore {
                           .clearReplicaHosts()
                           .build())
               .toList();
-      LogRecords records = LogRecords.readExtents(fileStore, directory, ownExtents);
+      LogRecords records = readExtents(directory, ownExtents);
       List<LogExtent> extents = new ArrayList<>();
       if (term > snapshotTerm) {
         if (records.records().isEmpty()) {
@@ -387,7 +429,7 @@ public final class CatalogStore {
           continue;
         }
         extents.addAll(getAdoptedExtents(records.getTermStart(), term, snapshot));
-        LogRecords.readExtents(fileStore, directory, extents).applyTo(snapshot.catalog);
+        readExtents(directory, extents).applyTo(snapshot.catalog);
       }
       checkLogEnd(snapshot, records.applyTo(snapshot.catalog));
       extents.addAll(ownExtents);

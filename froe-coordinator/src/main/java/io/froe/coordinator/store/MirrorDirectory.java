@@ -4,7 +4,6 @@ import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogSnapshot;
 import io.froe.protocol.CatalogRecord;
 import io.froe.runtime.ClusterVersion;
-import io.froe.runtime.Environment;
 import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.StorePaths;
@@ -94,26 +93,6 @@ public final class MirrorDirectory {
   /** Returns whether a finished file has the record {@code index} or a later one. */
   boolean hasRecord(long index) throws IOException {
     return listNames().stream().anyMatch(name -> isComplete(name) && parseIndex(name) >= index);
-  }
-
-  /**
-   * Throws if the mirror or a server's directory proves records that {@code catalog} lacks. The end
-   * of a log cannot show that, as in a copy of a running cluster's files.
-   */
-  void checkComplete(Environment environment, Catalog catalog) throws IOException {
-    long lastIndex = findLastIndex();
-    long lastIncarnation = findLastIncarnation();
-    if (lastIndex > catalog.getIndex() || lastIncarnation >= catalog.getNextIncarnation()) {
-      environment.reachProbe("catalog.truncation-found");
-      throw new IOException(
-          String.format(
-              "the catalog in directory=%s is truncated, or an old copy: it ends at index=%d and incarnation=%d, but other files prove index=%d and incarnation=%d",
-              CatalogDirectory.ROOT,
-              catalog.getIndex(),
-              catalog.getNextIncarnation() - 1,
-              lastIndex,
-              lastIncarnation));
-    }
   }
 
   /** Returns the highest incarnation that has a directory. */

@@ -11,6 +11,7 @@ import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -25,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * durable. It is therefore a prefix of the catalog's history, whichever unsynced records a takeover
  * drops. A failed read only leaves it behind.
  *
- * <p>Not thread-safe; blocks.
+ * <p>One thread follows, and blocks. Any other may detach the catalog meanwhile.
  */
 final class StandbyCatalog {
   private static final Logger logger = LoggerFactory.getLogger(StandbyCatalog.class);
@@ -33,7 +34,10 @@ final class StandbyCatalog {
   /** A standby that is further behind waits for the next snapshot. */
   private static final int MAX_PENDING_RECORD_COUNT = 1_000_000;
 
+  // Guarded by `this`.
   private final Catalog catalog;
+  private boolean isDetached;
+
   // The remaining fields describe the log of `term`.
   private final NavigableMap<Long, CatalogRecord> pendingRecordsByIndex = new TreeMap<>();
   private final Map<String, Long> readLengthsByFileName = new HashMap<>();
@@ -44,8 +48,19 @@ final class StandbyCatalog {
     this.catalog = catalog;
   }
 
-  Catalog getCatalog() {
+  /** Returns the catalog, which this object no longer reads or changes. */
+  synchronized Catalog detachCatalog() {
+    isDetached = true;
     return catalog;
+  }
+
+  /** Returns 0 once the catalog is detached. */
+  synchronized long getIndex() {
+    return isDetached ? 0 : catalog.getIndex();
+  }
+
+  synchronized List<String> listServerEndpoints() {
+    return isDetached ? List.of() : catalog.listLiveEndpoints();
   }
 
   /** Applies what the log of {@code directory}'s term has gained. */
@@ -76,8 +91,7 @@ final class StandbyCatalog {
                 : readFile(fileStore, logDirectory + "/" + entry.name(), start));
       }
     }
-    applyAdoptedRecords(fileStore, directory);
-    applyDurableRecords();
+    applyRecords(readAdoptedRecords(fileStore, directory));
   }
 
   /** Returns the offset at which the next read starts. */
@@ -98,27 +112,31 @@ final class StandbyCatalog {
     }
   }
 
-  /** Closes the gap before the first record of the term, once that is durable. */
-  private void applyAdoptedRecords(FileStore fileStore, CatalogDirectory directory)
+  /** Returns those that close the gap before the term's first record, once that is durable. */
+  private LogRecords readAdoptedRecords(FileStore fileStore, CatalogDirectory directory)
       throws IOException {
     Map.Entry<Long, CatalogRecord> first = pendingRecordsByIndex.firstEntry();
     if (first != null && first.getValue().hasTermStarted() && first.getKey() <= durableIndex) {
       TermStarted start = first.getValue().getTermStarted();
-      if (start.getSnapshotIndex() <= catalog.getIndex()) {
-        LogRecords.readExtents(fileStore, directory, start.getExtentsList()).applyTo(catalog);
+      if (start.getSnapshotIndex() <= getIndex()) {
+        return LogRecords.readExtents(fileStore, directory, start.getExtentsList());
       }
     }
+    return new LogRecords(List.of());
   }
 
   private void addRecord(CatalogRecord record) {
     durableIndex = Math.max(durableIndex, record.getDurableIndex());
-    if (record.getIndex() > catalog.getIndex()
-        && pendingRecordsByIndex.size() < MAX_PENDING_RECORD_COUNT) {
+    if (record.getIndex() > getIndex() && pendingRecordsByIndex.size() < MAX_PENDING_RECORD_COUNT) {
       pendingRecordsByIndex.put(record.getIndex(), record);
     }
   }
 
-  private void applyDurableRecords() {
+  private synchronized void applyRecords(LogRecords adoptedRecords) throws IOException {
+    if (isDetached) {
+      return;
+    }
+    adoptedRecords.applyTo(catalog);
     while (catalog.getIndex() < durableIndex) {
       CatalogRecord record = pendingRecordsByIndex.remove(catalog.getIndex() + 1);
       if (record == null) {

@@ -52,7 +52,8 @@ import org.slf4j.LoggerFactory;
  * periodic run also keeps the session's idle time far below that of the client's own pings, which
  * lets a process pause for over half of the session timeout without losing its connection.
  *
- * <p>Thread-safe. Reconcilers and listeners run on one thread.
+ * <p>Thread-safe. Reconcilers and listeners run on one thread, except for {@link
+ * Election#replaceLostLeader}.
  */
 public final class CuratorLockService implements LockService, AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(CuratorLockService.class);
@@ -249,6 +250,7 @@ public final class CuratorLockService implements LockService, AutoCloseable {
   }
 
   private void handleLeaderState(String leaderEndpoint, FailoverPolicy policy) {
+    Iterables.filter(reconcilers, Election.class).forEach(Election::replaceLostLeader);
     String host = HostAndPort.fromString(leaderEndpoint).getHost();
     if (policy.isHostSilent()
         && settings.get(RuntimeSettings.ZOOKEEPER_ENDPOINTS).stream()

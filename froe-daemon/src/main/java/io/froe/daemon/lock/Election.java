@@ -9,8 +9,10 @@ import io.froe.runtime.ClusterVersion;
 import io.froe.runtime.failover.LeaderMonitor;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.curator.framework.CuratorFramework;
@@ -32,9 +34,14 @@ import org.slf4j.LoggerFactory;
  * causes no failover, and after one the standbys give the leader time to take the node again. A
  * standby does not wait for the session of a failed leader to expire: it takes over when its {@link
  * LeaderMonitor} finds a fault, or when the leader lacks the cluster's version.
+ *
+ * <p>The only standby leads at once when the leader's host is silent, and acquires the node when
+ * ZooKeeper answers again. That needs the same evidence, so it adds no cycle of failovers. If the
+ * evidence is gone by then, the node's owner leads again.
  */
 final class Election implements Reconciler {
   private static final Logger logger = LoggerFactory.getLogger(Election.class);
+  private static final String CANDIDATE_PREFIX = "candidate-";
 
   private final CuratorFramework client;
   private final ClusterVersion clusterVersion;
@@ -48,7 +55,10 @@ final class Election implements Reconciler {
   private final Stopwatch sinceDisconnection = Stopwatch.createUnstarted();
   private final Stopwatch sinceYield = Stopwatch.createUnstarted();
 
+  // Guarded by `this`.
   private boolean isLeader;
+  private final Stopwatch sinceOnlyStandby = Stopwatch.createUnstarted();
+
   private boolean hasSeenLeader;
   private long probedLeaderZxid = -1;
   private volatile @Nullable LeaderMonitor leaderMonitor;
@@ -84,10 +94,11 @@ final class Election implements Reconciler {
       parent = new Stat();
       client.create().storingStatIn(parent).creatingParentsIfNeeded().forPath(electionPath);
     }
+    Set<String> otherCandidates = registerCandidate();
     Stat leader = client.checkExists().usingWatcher(watcher).forPath(leaderPath);
     if (leader == null) {
       if (!isRecent(sinceYield)
-          && (isLeader
+          && (isLeader()
               || !isRecent(sinceDisconnection)
               || (leaderMonitor != null && leaderMonitor.findFault().isPresent()))) {
         acquireLeadership(parent, /* replacesLeader= */ false);
@@ -108,9 +119,10 @@ final class Election implements Reconciler {
       return;
     }
     hasSeenLeader = true;
-    setLeadership(false);
-    Optional<String> fault =
-        findVersionMismatch().or(() -> findLeaderFault(leader.getCzxid(), leaderEndpoint));
+    otherCandidates.remove(leaderEndpoint);
+    LeaderMonitor monitor = monitorLeader(leader.getCzxid(), leaderEndpoint);
+    followLeader(monitor, /* isOnlyStandby= */ otherCandidates.isEmpty() && !isRecent(sinceYield));
+    Optional<String> fault = findVersionMismatch().or(monitor::findFault);
     if (fault.isPresent()) {
       logger.warn("Replacing the coordinator at {}: {}", leaderEndpoint, fault.get());
       acquireLeadership(parent, /* replacesLeader= */ true);
@@ -127,6 +139,18 @@ final class Election implements Reconciler {
   /** Leaves the leader's node to the other candidates for one session timeout. */
   void yieldLeadership() {
     sinceYield.reset().start();
+  }
+
+  /**
+   * Leads without ZooKeeper if the leader's host is silent, because ZooKeeper may need an election
+   * of its own. Several standbys would fence each other, so they wait. May be called on any thread.
+   */
+  synchronized void replaceLostLeader() {
+    LeaderMonitor monitor = leaderMonitor;
+    if (!isLeader && isRecent(sinceOnlyStandby) && monitor != null && monitor.hasLostHost()) {
+      logger.warn("Replacing the coordinator before ZooKeeper confirms it: its host is silent");
+      setLeadership(true);
+    }
   }
 
   void stopMonitor() {
@@ -150,7 +174,7 @@ final class Election implements Reconciler {
         "it", ProtocolVersion.resolveInterval(stated), clusterVersion.getNumber());
   }
 
-  private Optional<String> findLeaderFault(long leaderZxid, String leaderEndpoint) {
+  private LeaderMonitor monitorLeader(long leaderZxid, String leaderEndpoint) {
     LeaderMonitor monitor = leaderMonitor;
     if (monitor == null || leaderZxid != probedLeaderZxid) {
       stopMonitor();
@@ -158,7 +182,37 @@ final class Election implements Reconciler {
       monitor = monitorFactory.apply(leaderEndpoint);
       leaderMonitor = monitor;
     }
-    return monitor.findFault();
+    return monitor;
+  }
+
+  /** Returns the endpoints of the other candidates. Those of earlier releases have no node. */
+  private Set<String> registerCandidate() throws Exception {
+    Set<String> endpoints = new HashSet<>();
+    for (String name : client.getChildren().forPath(electionPath)) {
+      if (name.startsWith(CANDIDATE_PREFIX)) {
+        endpoints.add(name.substring(CANDIDATE_PREFIX.length()));
+      }
+    }
+    if (!endpoints.remove(endpoint)) {
+      client
+          .create()
+          .withMode(CreateMode.EPHEMERAL)
+          .forPath(ZKPaths.makePath(electionPath, CANDIDATE_PREFIX + endpoint));
+    }
+    return endpoints;
+  }
+
+  /** Keeps a leadership that {@link #replaceLostLeader} has begun, while its evidence lasts. */
+  private synchronized void followLeader(LeaderMonitor monitor, boolean isOnlyStandby) {
+    sinceOnlyStandby.reset();
+    if (isOnlyStandby) {
+      sinceOnlyStandby.start();
+    }
+    setLeadership(isLeader && monitor.hasLostHost());
+  }
+
+  private synchronized boolean isLeader() {
+    return isLeader;
   }
 
   private void acquireLeadership(Stat parent, boolean replacesLeader) throws Exception {
@@ -183,7 +237,7 @@ final class Election implements Reconciler {
     setLeadership(true);
   }
 
-  private void setLeadership(boolean isElected) {
+  private synchronized void setLeadership(boolean isElected) {
     if (isLeader != isElected) {
       isLeader = isElected;
       leadershipListener.accept(isElected);

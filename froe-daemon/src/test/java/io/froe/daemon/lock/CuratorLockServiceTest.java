@@ -40,6 +40,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CuratorLockServiceTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
@@ -212,6 +214,46 @@ class CuratorLockServiceTest {
     awaitLastValue(secondLeadership, true);
     awaitLastValue(firstLeadership, false);
     awaitLastValue(endpoints, formatEndpoint(2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  @Tag("full")
+  void onlyASingleStandbyReplacesASilentLeaderWithoutZooKeeper(boolean isOnlyStandby)
+      throws Exception {
+    List<Boolean> leadership = new CopyOnWriteArrayList<>();
+    List<String> endpoints = new CopyOnWriteArrayList<>();
+    connectService("30s").watchCoordinator(endpoints::add);
+    try (ServerSocket leaderPort =
+            new ServerSocket(
+                ports.getFirstPort() + 1, /* backlog= */ 1, InetAddress.getLoopbackAddress());
+        CuratorFramework client =
+            CuratorFrameworkFactory.newClient(formatEndpoint(0), new RetryNTimes(3, 100))) {
+      connectService("10m").joinElection(formatEndpoint(1), unused -> {});
+      awaitLastValue(endpoints, formatEndpoint(1));
+      client.start();
+      if (!isOnlyStandby) {
+        client
+            .create()
+            .forPath(RuntimeSettings.ZOOKEEPER_ROOT.defaultValue() + "/election/candidate-other:1");
+      }
+      connectService("12s").joinElection(formatEndpoint(2), leadership::add);
+      leaderPort.setSoTimeout((int) TIMEOUT.toMillis());
+      leaderPort.accept().close();
+      leaderPort.accept().close();
+
+      // The next probes fill the backlog, after which the port is silent.
+      zooKeeper.shutdown();
+
+      assertThat(
+              Polling.pollUntil(
+                  isOnlyStandby ? TIMEOUT : Duration.ofSeconds(6), () -> !leadership.isEmpty()))
+          .isEqualTo(isOnlyStandby);
+      startZooKeeper("first");
+      awaitLastValue(endpoints, formatEndpoint(2));
+      awaitLastValue(leadership, true);
+      assertThat(leadership).containsExactly(true);
+    }
   }
 
   @Test

@@ -102,6 +102,11 @@ public final class FailoverPolicy {
     return portState == PortState.SILENT;
   }
 
+  /** Returns whether the leader's host is silent, and that is a reason to replace it. */
+  public synchronized boolean hasLostHost() {
+    return isHostSilent() && findFault().isPresent();
+  }
+
   public synchronized void recordPortState(PortState state) {
     portState = state;
     hasAccepted |= state == PortState.OPEN;

@@ -60,6 +60,11 @@ public final class LeaderMonitor implements AutoCloseable {
     return policy.findFault();
   }
 
+  /** See {@link FailoverPolicy#hasLostHost}. */
+  public boolean hasLostHost() {
+    return policy.hasLostHost();
+  }
+
   /** Repeats the port's state, which {@link FailoverPolicy#forgetLeader} has discarded. */
   public void refreshPolicy() {
     synchronized (policy) {

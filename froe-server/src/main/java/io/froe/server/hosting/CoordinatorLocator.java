@@ -1,6 +1,8 @@
 package io.froe.server.hosting;
 
 import io.froe.protocol.CoordinatorAnnouncement;
+import io.froe.protocol.PeerServiceGrpc;
+import io.froe.protocol.PingMessage;
 import io.froe.runtime.Environment;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
@@ -16,6 +18,7 @@ import io.grpc.Status;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -34,6 +37,7 @@ public final class CoordinatorLocator {
   private final List<Runnable> activationListeners = new CopyOnWriteArrayList<>();
   private final Map<Long, CompletableFuture<?>> pendingCalls = new ConcurrentSkipListMap<>();
   private final AtomicLong nextCallId = new AtomicLong();
+  private final AtomicLong answerCount = new AtomicLong();
   private final AtomicLong announcedTerm = new AtomicLong();
   private volatile @Nullable String electedEndpoint;
   private volatile @Nullable String endpoint;
@@ -92,7 +96,13 @@ public final class CoordinatorLocator {
         UnaryCalls.startCall(channel, method, request, transport.createDeadline(timeout));
     long callId = nextCallId.getAndIncrement();
     pendingCalls.put(callId, call);
-    call.whenComplete((response, failure) -> pendingCalls.remove(callId));
+    call.whenComplete(
+        (response, failure) -> {
+          pendingCalls.remove(callId);
+          if (failure == null) {
+            answerCount.incrementAndGet();
+          }
+        });
     return call;
   }
 
@@ -103,12 +113,22 @@ public final class CoordinatorLocator {
     return answer;
   }
 
-  /** Uses a new coordinator until the lock service has had the time to name the elected one. */
+  /**
+   * Uses a new coordinator for as long as it answers, or until the lock service names another. To a
+   * standby, it only opens the connection that a takeover would need.
+   */
   public void followAnnouncement(CoordinatorAnnouncement announcement) {
     long term = announcement.getTerm();
-    if (announcedTerm.getAndAccumulate(term, Math::max) < term) {
+    if (term == 0) {
+      // A coordinator lacks this method, and its refusal changes nothing.
+      UnaryCalls.startCall(
+          transport.getControlChannel(announcement.getEndpoint()),
+          PeerServiceGrpc.getPingPeerMethod(),
+          PingMessage.getDefaultInstance(),
+          transport.createDeadline(callTimeout));
+    } else if (announcedTerm.getAndAccumulate(term, Math::max) < term) {
       setEndpoint(announcement.getEndpoint());
-      environment.schedule(announcementValidity, this::useElectedEndpoint);
+      scheduleAnnouncementCheck(term);
       activationListeners.forEach(Runnable::run);
     }
   }
@@ -148,6 +168,23 @@ public final class CoordinatorLocator {
                     createRetryDelay(), () -> sendAttempt(method, request, answer));
               }
             });
+  }
+
+  /** The lock service may still name the predecessor, if it has failed with that one's host. */
+  private void scheduleAnnouncementCheck(long term) {
+    long earlierCount = answerCount.get();
+    environment.schedule(
+        announcementValidity,
+        () -> {
+          if (announcedTerm.get() != term || Objects.equals(endpoint, electedEndpoint)) {
+            return;
+          }
+          if (answerCount.get() > earlierCount) {
+            scheduleAnnouncementCheck(term);
+          } else {
+            useElectedEndpoint();
+          }
+        });
   }
 
   private void setElectedEndpoint(String newEndpoint) {

@@ -57,6 +57,33 @@ class SilentRackTest {
   }
 
   @Test
+  void healsInThreeSecondsAndKeepsTheSuccessorWhileZooKeeperHasNoLeader() throws IOException {
+    try (LoadedCluster loaded = startWithFailover(3)) {
+      SimulatedCluster cluster = loaded.cluster;
+      int rackIndex = cluster.getRackIndex(cluster.awaitActiveCoordinator().getName());
+      long earlierCount = cluster.getSimulation().getProbeCount("coordinator.activated");
+      cluster.getNodeNames().stream()
+          .filter(name -> cluster.getRackIndex(name) == rackIndex)
+          .forEach(name -> cluster.setNodeIsolated(name, true));
+      listDataNodes(cluster, rackIndex).forEach(StorageNode::pause);
+      cluster.getHdfs().startNameNodeFailover(Duration.ofMillis(1500));
+      cluster.getLockService().setAvailable(false);
+
+      assertThat(loaded.measureMaxLatency(15)).isLessThan(3);
+      cluster.getServerNames().stream()
+          .filter(name -> cluster.getRackIndex(name) != rackIndex)
+          .limit(1)
+          .forEach(name -> cluster.getProcess(name).crash());
+      assertThat(loaded.measureMaxLatency(5)).as("a later recovery").isLessThan(1);
+      cluster.getLockService().setAvailable(true);
+      assertThat(loaded.measureMaxLatency(10)).isLessThan(1);
+      assertThat(cluster.getSimulation().getProbeCount("coordinator.activated"))
+          .isEqualTo(earlierCount + 1);
+      assertThat(loaded.countVerdicts("fence")).isEqualTo(3);
+    }
+  }
+
+  @Test
   void healsInOneSecondAfterACrashWithTheActiveCoordinator() throws IOException {
     try (LoadedCluster loaded = startWithFailover(4)) {
       SimulatedCluster cluster = loaded.cluster;

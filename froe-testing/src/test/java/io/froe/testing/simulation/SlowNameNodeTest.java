@@ -15,7 +15,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Recoveries while the NameNode is equally slow for all its clients. Times are virtual. */
 final class SlowNameNodeTest {
@@ -37,10 +36,7 @@ final class SlowNameNodeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/takeover-calls-are-serial.md",
-      withExceptions = AssertionError.class)
-  void takesOverWithinSixteenRoundTrips() throws IOException {
+  void takesOverWithinTenRoundTrips() throws IOException {
     Duration roundTrip = Duration.ofMillis(400);
     cluster.createTable().putRows("row", 20);
     simulation.runFor(Duration.ofSeconds(5));
@@ -54,7 +50,7 @@ final class SlowNameNodeTest {
 
     assertThat((simulation.getNowNanos() - electionNanos) / roundTrip.toNanos())
         .as("NameNode round trips between the election and the activation")
-        .isLessThanOrEqualTo(16);
+        .isLessThanOrEqualTo(10);
   }
 
   @Test

@@ -2,6 +2,8 @@ package io.froe.testing.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.TreeMultimap;
 import io.froe.simulation.Breakpoint;
 import io.froe.simulation.FileFault;
 import io.froe.simulation.FileOperation;
@@ -31,6 +33,70 @@ class SlowTakeoverTest {
 
       assertThat(cluster.getSimulation().getProbeCount("hdfs.fault.FAIL_THEN_APPLY")).isOne();
       assertThat(cluster.getSimulation().getProbeCount("coordinator.takeover-failed")).isZero();
+    }
+  }
+
+  @Test
+  void blockedFollowNeitherDelaysTheTakeoverNorChangesItsCatalog() throws IOException {
+    try (SimulatedCluster cluster = SimulatedCluster.createBuilder(33).startCluster()) {
+      SimulatedTable table = cluster.createTable();
+      cluster.getSimulation().runFor(Duration.ofSeconds(3));
+      SimulatedProcess first = cluster.awaitActiveCoordinator();
+      AtomicBoolean isBlocked = new AtomicBoolean();
+      cluster
+          .getHdfs()
+          .addFaultInjector(
+              (process, operation, path) -> {
+                if (!process.equals(first)
+                    && operation == FileOperation.READ
+                    && path.startsWith("/catalog/")
+                    && !isBlocked.getAndSet(true)) {
+                  process.sleep(Duration.ofSeconds(20));
+                }
+                return null;
+              });
+      table.putRows("row", 10);
+      SimulatedTable laterTable = cluster.createTable();
+      cluster.runUntil(isBlocked::get);
+
+      first.crash();
+      cluster.runUntil(() -> cluster.getLockService().getElectedProcess() != first);
+      long electionNanos = cluster.getSimulation().getNowNanos();
+      SimulatedProcess second = cluster.awaitActiveCoordinator();
+
+      assertThat(Duration.ofNanos(cluster.getSimulation().getNowNanos() - electionNanos))
+          .isLessThan(Duration.ofSeconds(1));
+      cluster.getSimulation().runFor(Duration.ofSeconds(25));
+      assertThat(cluster.awaitActiveCoordinator()).isSameAs(second);
+      laterTable.putRows("row", 10);
+      table.verifyRows();
+    }
+  }
+
+  @Test
+  void serversConnectToTheStandbyAndStayWithTheLeader() {
+    try (SimulatedCluster cluster = SimulatedCluster.createBuilder(34).startCluster()) {
+      String leaderName = cluster.awaitActiveCoordinator().getName();
+      List<String> standbyEndpoints =
+          cluster.getCoordinatorNames().stream()
+              .filter(name -> !name.equals(leaderName))
+              .map(SimulatedCluster::getEndpoint)
+              .toList();
+      SetMultimap<String, String> methodsByCaller = TreeMultimap.create();
+      cluster
+          .getNetwork()
+          .addFaultInjector(
+              (source, endpoint, method) -> {
+                if (standbyEndpoints.contains(endpoint)) {
+                  methodsByCaller.put(source.getName(), method);
+                }
+                return null;
+              });
+
+      cluster.getSimulation().runFor(Duration.ofSeconds(15));
+
+      assertThat(methodsByCaller.keySet()).containsAll(cluster.getServerNames());
+      assertThat(methodsByCaller.values()).allMatch(method -> method.endsWith("/PingPeer"));
     }
   }
 
