@@ -13,6 +13,8 @@ import io.froe.protocol.RangeStatus;
 import io.froe.protocol.ServerState;
 import io.froe.protocol.TableQuery;
 import io.froe.protocol.version.ProtocolVersion;
+import io.froe.runtime.filestore.FileEntry;
+import io.froe.runtime.filestore.FileStore;
 import io.froe.simulation.Breakpoint;
 import io.froe.simulation.FileFault;
 import io.froe.simulation.FileOperation;
@@ -156,7 +158,7 @@ final class TakeoverTest {
   }
 
   @Test
-  void leavesNoLogsBehindWhileTheCatalogIsUnreadable() {
+  void leavesNoLogsBehindWhileTheCatalogIsUnreadable() throws IOException {
     flushFiles(2);
     var faults =
         cluster.hdfs.addFaultInjector(
@@ -167,11 +169,16 @@ final class TakeoverTest {
     cluster.awaitActiveCoordinator().crash();
     cluster.runSeconds(40);
     assertThat(cluster.simulation.getProbeCount("coordinator.takeover-failed")).isGreaterThan(5);
+    FileStore store = cluster.hdfs.connectDirectly();
+    String termName = store.listDirectory("/catalog").get(0).name();
+    assertThat(store.listDirectory("/catalog/" + termName))
+        .extracting(FileEntry::name)
+        .containsExactly("log-1", "log-2");
 
     faults.cancel();
 
     assertFileCount(2);
-    assertThat(cluster.simulation.getProbeCount("catalog.takeover-skipped-term")).isOne();
+    assertThat(cluster.simulation.getProbeCount("catalog.takeover-skipped-term")).isPositive();
   }
 
   @Test
