@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Faults of a {@link FullSizeCluster}. While each response of the NameNode is delayed, the virtual
@@ -39,9 +38,6 @@ final class FullSizeRecoveryTest {
 
   /** The NameNode's successor answers after 1.5 s. */
   @Test
-  @ExpectedToFail(
-      value = "journal/decisions/simulated-costs.md",
-      withExceptions = AssertionError.class)
   void healsASilentRackWithTheControlRolesAndASlowNameNode() throws IOException {
     try (FullSizeCluster loaded = new FullSizeCluster(2, /* hasCoordinatorInRack= */ true)) {
       loaded.awaitStandbys();
