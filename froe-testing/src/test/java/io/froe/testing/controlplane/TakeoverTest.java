@@ -163,7 +163,8 @@ final class TakeoverTest {
     var faults =
         cluster.hdfs.addFaultInjector(
             (process, operation, path) ->
-                operation == FileOperation.OPEN && path.startsWith("/catalog")
+                (operation == FileOperation.OPEN || operation == FileOperation.SEGMENT_REQUEST)
+                        && path.startsWith("/catalog")
                     ? FileFault.FAIL_BEFORE
                     : null);
     cluster.awaitActiveCoordinator().crash();

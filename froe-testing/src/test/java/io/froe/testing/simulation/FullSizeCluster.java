@@ -117,7 +117,10 @@ final class FullSizeCluster implements AutoCloseable {
     cluster.restartAfterPowerLoss();
   }
 
-  /** Fails unless each written range acknowledges a new write and then a read within {@code timeout}. */
+  /**
+   * Fails unless each written range acknowledges a new write and then a read within {@code
+   * timeout}.
+   */
   void awaitHeal(Duration timeout) {
     simulation.runUntil(() -> healedKeys.size() == ownersByKey.size(), timeout);
   }
@@ -126,7 +129,12 @@ final class FullSizeCluster implements AutoCloseable {
   Duration getPhaseTime(RecoveryEvent.Phase phase) {
     long endMicros =
         cluster.getAdmin().listRecoveries().stream()
-            .map(recovery -> recovery.getEventsList().stream().filter(event -> event.getPhase() == phase).findFirst().orElseThrow())
+            .map(
+                recovery ->
+                    recovery.getEventsList().stream()
+                        .filter(event -> event.getPhase() == phase)
+                        .findFirst()
+                        .orElseThrow())
             .mapToLong(RecoveryEvent::getTimeMicros)
             .max()
             .orElseThrow();
