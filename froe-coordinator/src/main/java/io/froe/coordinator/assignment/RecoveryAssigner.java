@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 
 /**
@@ -44,6 +45,9 @@ public final class RecoveryAssigner implements CatalogListener {
 
   /** A standby gets its ranges at once, and opens this many within a few heartbeats. */
   private static final int MAX_STANDBY_RANGE_COUNT = 20_000;
+
+  /** An event that has assigned this many ranges starts no further log, as in a cold start. */
+  private static final int MAX_RANGE_COUNT_PER_RETRY = 20_000;
 
   /** The wait for a stalled standby grows with the log, like the cold recovery that it avoids. */
   private static final Duration MIN_STANDBY_WAIT = Duration.ofSeconds(2);
@@ -61,7 +65,7 @@ public final class RecoveryAssigner implements CatalogListener {
   // Oldest first.
   private final Deque<Request> delayedRequests = new ArrayDeque<>();
   // The ranges whose standbys have yet to report to this term, or to end a stall.
-  private final List<Request> standbyRequests = new ArrayList<>();
+  private final Deque<Request> standbyRequests = new ArrayDeque<>();
   // The ranges that have no standby and wait for a server with capacity, oldest first.
   private final Deque<Backlog> backlogs = new ArrayDeque<>();
   private boolean isRetryScheduled;
@@ -106,7 +110,7 @@ public final class RecoveryAssigner implements CatalogListener {
     } else {
       assignRanges(request);
     }
-    scheduleRetry();
+    scheduleRetry(Assigner.RETRY_DELAY);
   }
 
   /** Returns whether the range waits for servers, after which this class assigns it. */
@@ -192,13 +196,13 @@ public final class RecoveryAssigner implements CatalogListener {
       ranges.sort(Comparator.comparingLong(range -> getNewestLog(range).getEpoch()));
       Deque<Long> rangeIds = new ArrayDeque<>(Lists.transform(ranges, RangeDescriptor::getId));
       backlogs.add(new Backlog(deadServer, rangeIds, environment.getMonotonicNanos()));
-      assignBacklogs(/* isRefill= */ false);
+      assignBacklogs(/* isRefill= */ false, () -> true);
     }
   }
 
   /** Visits only the ranges for which some server has capacity. */
-  private void assignBacklogs(boolean isRefill) {
-    while (!backlogs.isEmpty()) {
+  private void assignBacklogs(boolean isRefill, BooleanSupplier hasBudget) {
+    while (!backlogs.isEmpty() && hasBudget.getAsBoolean()) {
       Backlog backlog = backlogs.element();
       List<CatalogServer> servers = new ArrayList<>(pool.getCandidates());
       Map<Long, Long> capacities =
@@ -249,25 +253,34 @@ public final class RecoveryAssigner implements CatalogListener {
     ranges.removeIf(range -> catalog.getRange(range.getId()).getOwner() != 0);
   }
 
-  private void scheduleRetry() {
+  private void scheduleRetry(Duration delay) {
     if (!isRetryScheduled
         && !(delayedRequests.isEmpty() && standbyRequests.isEmpty() && backlogs.isEmpty())) {
       isRetryScheduled = true;
-      log.getLoop().schedule(Assigner.RETRY_DELAY, this::runRetries);
+      log.getLoop().schedule(delay, this::runRetries);
     }
   }
 
-  /** Uses one event, so that no replay ends between two logs and skews the replay counts. */
+  /** Uses few events, so that few replays end between two logs and skew the replay counts. */
   private void runRetries() {
     isRetryScheduled = false;
-    assignBacklogs(/* isRefill= */ true);
-    List<Request> requests = List.copyOf(standbyRequests);
-    standbyRequests.clear();
-    requests.forEach(this::assignRanges);
-    while (!delayedRequests.isEmpty() && !shouldDelay(delayedRequests.element())) {
+    long endEpoch = catalog.getNextEpoch() + MAX_RANGE_COUNT_PER_RETRY;
+    BooleanSupplier hasBudget = () -> catalog.getNextEpoch() < endEpoch;
+    assignBacklogs(/* isRefill= */ true, hasBudget);
+    for (int count = standbyRequests.size(); count > 0 && hasBudget.getAsBoolean(); count--) {
+      assignRanges(standbyRequests.remove());
+    }
+    while (hasBudget.getAsBoolean()
+        && !delayedRequests.isEmpty()
+        && !shouldDelay(delayedRequests.element())) {
       assignRanges(delayedRequests.remove());
     }
-    scheduleRetry();
+    if (hasBudget.getAsBoolean()) {
+      scheduleRetry(Assigner.RETRY_DELAY);
+    } else {
+      environment.reachProbe("assignment.retry-interrupted");
+      scheduleRetry(Duration.ZERO);
+    }
   }
 
   /**

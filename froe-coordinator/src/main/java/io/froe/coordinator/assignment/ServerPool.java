@@ -1,8 +1,8 @@
 package io.froe.coordinator.assignment;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Suppliers;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogListener;
 import io.froe.coordinator.catalog.CatalogServer;
@@ -11,18 +11,23 @@ import io.froe.coordinator.session.ServerSession;
 import io.froe.coordinator.session.SessionListener;
 import io.froe.coordinator.session.SessionManager;
 import io.froe.protocol.Heartbeat;
+import io.froe.protocol.StandbyReport;
 import io.froe.runtime.Environment;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,6 +50,14 @@ public final class ServerPool implements CatalogListener, SessionListener {
   /** Assignment waits while fewer than one in this many expected servers are connected. */
   private static final int MIN_CONNECTED_DIVISOR = 3;
 
+  /**
+   * Among hundreds of servers some always arrive late or never, and each arrival prolongs the wait.
+   * So it is shorter once at most one in this many is missing, and the balancer serves the rest.
+   */
+  private static final int FEW_MISSING_DIVISOR = 20;
+
+  private static final int SHORT_WAIT_DIVISOR = 5;
+
   private final Environment environment;
   private final Catalog catalog;
   private final SessionManager sessions;
@@ -54,6 +67,9 @@ public final class ServerPool implements CatalogListener, SessionListener {
   private final long maxClockOffsetMicros;
   private Set<Long> wrongClockIncarnations = Set.of();
   private Set<Long> evictedIncarnations = Set.of();
+  // From the last heartbeats, so that a recovery visits only the standbys of its own server.
+  private final Map<Long, List<Long>> ownersByStandby = new HashMap<>();
+  private final SetMultimap<Long, Long> standbysByOwner = HashMultimap.create();
   private long lastArrivalNanos;
   // No server has stayed up since the cluster last had no session.
   private boolean isColdStart = true;
@@ -72,11 +88,11 @@ public final class ServerPool implements CatalogListener, SessionListener {
 
   /** Returns the connected servers that may keep ranges, report on time and can write. */
   public List<CatalogServer> getHealthyServers() {
-    return selectResponsiveServers(Duration.ZERO);
+    return selectServers(createHealthCheck(Duration.ZERO));
   }
 
   /** {@code tolerance} extends the limits on the age of a heartbeat and of a log's stall. */
-  private List<CatalogServer> selectResponsiveServers(Duration tolerance) {
+  private Predicate<ServerSession> createHealthCheck(Duration tolerance) {
     long now = environment.getMonotonicNanos();
     // A backlog on the event loop makes every session look late, so lateness is relative.
     long[] ages =
@@ -89,12 +105,11 @@ public final class ServerPool implements CatalogListener, SessionListener {
         Math.max(MISSED_HEARTBEAT_COUNT * heartbeatNanos, 2 * medianAge + heartbeatNanos)
             + tolerance.toNanos();
     long maxLogStallMillis = MAX_LOG_STALL.plus(tolerance).toMillis();
-    return selectServers(
-        session ->
-            !shouldDrain(session.getServer())
-                && now - session.getLastMessageNanos() <= maxAge
-                && session.getHeartbeat().getScratchStallMillis() <= MAX_SCRATCH_STALL.toMillis()
-                && session.getHeartbeat().getLogStallMillis() <= maxLogStallMillis);
+    return session ->
+        !shouldDrain(session.getServer())
+            && now - session.getLastMessageNanos() <= maxAge
+            && session.getHeartbeat().getScratchStallMillis() <= MAX_SCRATCH_STALL.toMillis()
+            && session.getHeartbeat().getLogStallMillis() <= maxLogStallMillis;
   }
 
   /** Such a server rejects tokens, and may expire cells early. */
@@ -158,30 +173,34 @@ public final class ServerPool implements CatalogListener, SessionListener {
 
   /** Returns the best non-empty class of connected servers: any owner is better than none. */
   List<CatalogServer> getCandidates() {
-    List<CatalogServer> servers = getHealthyServers();
-    if (servers.isEmpty()) {
-      servers = selectServers(session -> !shouldDrain(session.getServer()));
-    }
-    if (servers.isEmpty()) {
-      servers =
-          selectServers(
-              session -> !session.getServer().isDraining() && !hasWrongClock(session.getServer()));
-    }
-    return servers.isEmpty() ? selectServers(session -> true) : servers;
+    return selectServers(createCandidateCheck());
+  }
+
+  private Predicate<ServerSession> createCandidateCheck() {
+    return Stream.<Predicate<ServerSession>>of(
+            createHealthCheck(Duration.ZERO),
+            session -> !shouldDrain(session.getServer()),
+            session -> !session.getServer().isDraining() && !hasWrongClock(session.getServer()))
+        .filter(check -> sessions.getSessions().stream().anyMatch(check))
+        .findFirst()
+        .orElse(session -> true);
   }
 
   /** Returns the standbys of the ranges of {@code owner}. */
   public StandbyChoice indexStandbys(long owner) {
     return new StandbyChoice(
-        indexStandbys(owner, getCandidates()),
-        Suppliers.memoize(() -> indexStandbys(owner, selectResponsiveServers(MAX_STANDBY_WAIT))));
+        indexStandbys(owner, this::createCandidateCheck),
+        Suppliers.memoize(() -> indexStandbys(owner, () -> createHealthCheck(MAX_STANDBY_WAIT))));
   }
 
-  private StandbyIndex indexStandbys(long owner, List<CatalogServer> servers) {
-    Map<Long, Heartbeat> heartbeats = new LinkedHashMap<>();
-    for (CatalogServer server : servers) {
-      long incarnation = server.getIncarnation();
-      heartbeats.put(incarnation, requireNonNull(sessions.findSession(incarnation)).getHeartbeat());
+  private StandbyIndex indexStandbys(long owner, Supplier<Predicate<ServerSession>> check) {
+    Map<Long, Heartbeat> heartbeats = new TreeMap<>();
+    if (standbysByOwner.containsKey(owner)) {
+      standbysByOwner.get(owner).stream()
+          .map(sessions::findSession)
+          .filter(Objects::nonNull)
+          .filter(check.get())
+          .forEach(session -> heartbeats.put(session.getIncarnation(), session.getHeartbeat()));
     }
     return new StandbyIndex(heartbeats, other -> other == owner);
   }
@@ -213,24 +232,33 @@ public final class ServerPool implements CatalogListener, SessionListener {
 
   /** Returns whether they should wait even for a standby that has reported. */
   boolean isAwaitingArrivals(long sinceNanos) {
+    int connectedCount = sessions.getSessions().size();
+    if (connectedCount == 0) {
+      return true;
+    }
+    int maxExpectedCount = connectedCount * (isColdStart ? 1 : MIN_CONNECTED_DIVISOR);
+    if (catalog.getServers().size() <= maxExpectedCount) {
+      return false;
+    }
+    int expectedCount = countExpectedServers();
+    if (expectedCount <= maxExpectedCount) {
+      return false;
+    }
     long lastFenceMicros =
         catalog.getServers().stream()
             .filter(server -> !server.isLive() && !server.isRetired())
             .mapToLong(server -> server.getFencing().getTimeMicros())
             .reduce(0, Math::max);
     long now = environment.getMonotonicNanos();
-    int connectedCount = sessions.getSessions().size();
-
-    boolean isMostMissing =
-        connectedCount * (isColdStart ? 1 : MIN_CONNECTED_DIVISOR) < countExpectedServers();
     // A slow seal has already given the missing servers time to restart.
     long fencedNanos =
         lastFenceMicros == 0
             ? 0
             : TimeUnit.MICROSECONDS.toNanos(environment.getWallMicros() - lastFenceMicros);
     long waitedNanos = Math.max(now - sinceNanos, fencedNanos);
-    boolean mayStillArrive = Math.min(now - lastArrivalNanos, waitedNanos) < startupWaitNanos;
-    return connectedCount == 0 || (isMostMissing && mayStillArrive);
+    boolean areFewMissing = (expectedCount - connectedCount) * FEW_MISSING_DIVISOR <= expectedCount;
+    return Math.min(now - lastArrivalNanos, waitedNanos)
+        < startupWaitNanos / (areFewMissing ? SHORT_WAIT_DIVISOR : 1);
   }
 
   @Override
@@ -243,6 +271,18 @@ public final class ServerPool implements CatalogListener, SessionListener {
   }
 
   @Override
+  public void onHeartbeat(ServerSession session, Heartbeat heartbeat) {
+    long standby = session.getIncarnation();
+    List<Long> owners =
+        heartbeat.getStandbyReportsList().stream().map(StandbyReport::getOwner).toList();
+    if (!owners.equals(ownersByStandby.get(standby))) {
+      removeStandby(standby);
+      ownersByStandby.put(standby, owners);
+      owners.forEach(owner -> standbysByOwner.put(owner, standby));
+    }
+  }
+
+  @Override
   public void onSessionLost(ServerSession session) {
     isColdStart |= sessions.getSessions().isEmpty();
   }
@@ -251,6 +291,14 @@ public final class ServerPool implements CatalogListener, SessionListener {
   @Override
   public void onServerFencing(CatalogServer server) {
     isColdStart |= sessions.getSessions().isEmpty();
+    removeStandby(server.getIncarnation());
+  }
+
+  private void removeStandby(long standby) {
+    List<Long> owners = ownersByStandby.remove(standby);
+    if (owners != null) {
+      owners.forEach(owner -> standbysByOwner.remove(owner, standby));
+    }
   }
 
   private List<CatalogServer> selectServers(Predicate<ServerSession> condition) {

@@ -47,7 +47,7 @@ public final class Publisher implements CatalogListener, SessionListener {
   private static final int UNPACED_SESSION_COUNT = 16;
 
   /** About the time that a message takes to build and send. */
-  private static final Duration BROADCAST_PAUSE_PER_SESSION = Duration.ofNanos(100_000);
+  private static final Duration PAUSE_PER_SESSION = Duration.ofNanos(50_000);
 
   private final ClockQuorum clockQuorum;
   private final ClusterTime time;
@@ -60,9 +60,7 @@ public final class Publisher implements CatalogListener, SessionListener {
   private final Map<Long, Directive> directivesByRangeId = new HashMap<>();
   private final Set<ServerSession> changedSessions = new LinkedHashSet<>();
   private long publishedRoutingIndex;
-  // Every session has, or will receive, the routing at this index.
-  private long broadcastRoutingIndex;
-  private boolean isBroadcastPaused;
+  private boolean isPaused;
   private List<Long> excludedStandbys = List.of();
 
   private List<String> suspendedTableNames = List.of();
@@ -204,12 +202,14 @@ public final class Publisher implements CatalogListener, SessionListener {
 
   /** Runs at the end of each batch. Servers with new assignments get their messages first. */
   public void publishChanges() {
-    if (queuedMessageCount >= MAX_QUEUED_MESSAGE_COUNT) {
+    if (queuedMessageCount >= MAX_QUEUED_MESSAGE_COUNT || isPaused) {
       return;
     }
-    publishedRoutingIndex = catalog.getRoutingHistory().getLastChangeIndex();
-    if (publishedRoutingIndex > broadcastRoutingIndex && !isBroadcastPaused) {
-      broadcastRoutes();
+    RoutingHistory history = catalog.getRoutingHistory();
+    if (history.getLastChangeIndex() > publishedRoutingIndex) {
+      publishedRoutingIndex = history.getLastChangeIndex();
+      changedSessions.addAll(sessions.getSessions());
+      startPause();
     }
     Map<Long, UnknownFieldSet> updatesByBaseIndex = new HashMap<>();
     for (ServerSession session : changedSessions) {
@@ -235,21 +235,18 @@ public final class Publisher implements CatalogListener, SessionListener {
 
   /**
    * In a rack's loss, each death would cost one message to every server, and the next assignment
-   * would queue behind those. So the servers that need only routes get them in rounds.
+   * would queue behind those. The pause holds back all messages, so that the servers keep one base
+   * index, and each changed route is encoded once.
    */
-  private void broadcastRoutes() {
-    broadcastRoutingIndex = publishedRoutingIndex;
-    sessions.getSessions().stream()
-        .filter(session -> session.routingIndex < publishedRoutingIndex)
-        .forEach(changedSessions::add);
+  private void startPause() {
     int pacedCount = sessions.getSessions().size() - UNPACED_SESSION_COUNT;
     if (pacedCount > 0) {
-      isBroadcastPaused = true;
+      isPaused = true;
       log.getLoop()
           .schedule(
-              BROADCAST_PAUSE_PER_SESSION.multipliedBy(pacedCount),
+              PAUSE_PER_SESSION.multipliedBy(pacedCount),
               () -> {
-                isBroadcastPaused = false;
+                isPaused = false;
                 log.openBatch();
               });
     }

@@ -162,6 +162,10 @@ final class MirrorWriter {
       requiredIndex = record.getIndex();
       urgentIndex = record.getIndex();
     }
+    if (record.hasServerFencing()) {
+      // The log leaves the DataNodes that failed with the server, before an assignment needs it.
+      logWriter.startEmptySync();
+    }
     if (record.hasSaveFinished() || record.hasBackupImported()) {
       backupIndex = record.getIndex();
     }

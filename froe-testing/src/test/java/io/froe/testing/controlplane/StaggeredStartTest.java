@@ -14,6 +14,7 @@ import io.froe.protocol.ServerStatus;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -46,6 +47,32 @@ final class StaggeredStartTest {
 
     cluster.assertConverged();
     assertThat(listRangeCounts()).containsOnly(10);
+  }
+
+  @Test
+  void waitsOneSecondForTheLastOfManyServers() {
+    startCluster(40, 400);
+    cluster.getRunningServers().forEach(server -> getProcess(server).crash());
+
+    cluster.startServers(0, 38);
+
+    assertThat(cluster.awaitServing()).isBetween(0.9, 2.0);
+    assertThat(listRangeCounts()).hasSize(38).allMatch(count -> count >= 8 && count <= 13);
+  }
+
+  @Test
+  @Tag("full")
+  void assignsTheRangesOfAColdStartInSeveralEvents() {
+    startCluster(20, 30_000);
+    cluster.behavior.flushesAfterReplay = false;
+    cluster.getRunningServers().forEach(server -> getProcess(server).crash());
+    cluster.runSeconds(2);
+
+    cluster.startServers(0, 20);
+
+    assertThat(cluster.awaitServing()).isLessThan(1);
+    assertThat(cluster.simulation.getProbeCount("assignment.retry-interrupted")).isOne();
+    assertThat(listRangeCounts()).allMatch(count -> count >= 1200 && count <= 1800);
   }
 
   @Test
