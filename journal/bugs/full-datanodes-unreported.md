@@ -1,13 +1,15 @@
-# DataNodes refuse log files, and the verdict names no lack of space
+# DataNodes refused log files, and the verdict named no lack of space
 
 **Found by.** The run on 400 servers, whose disks were a third full and reserved for the rest.
 
-**Symptom.** A server needs a new log file, and the DataNodes have room for a data block of 256 MB, but not for a log file of 464 MB. Its ranges serve nothing. The verdict counts those nodes as having space, and the ranges as serving.
+**Symptom.** A server needs a new log file, and the DataNodes have room for a data block of 256 MB, but not for a log file of 464 MB. Its ranges serve nothing. The verdict counted those nodes as having space.
 
-**Cause.** `HdfsStatus` compares the remaining space with `store.data-block-size`. `VerdictBuilder` leaves reservations out of its ratio of free space, and does not learn of the coordinator's failed trial files.
+**Cause.** `HdfsStatus` compared the remaining space with `store.data-block-size`. The ratio of free space leaves out reservations and segments.
 
-**Partly fixed.** A DataNode's report now [excludes its margin](reservations-block-deletes.md), so the verdict names nodes with under 256 MB. On separate processes it named two of three nodes, of which none had room for a log file.
+**Fix.** A DataNode is full if it lacks room for either kind of file. `low_space` also appears below 2 GB for each DataNode.
 
-**Open, and untried.** The status should compare with a log file's length, and the verdict count reservations and report failed trial files.
+Counting the reservations in the ratio was tried and dropped. A DataNode's report does not tell them from the blocks that its file system keeps for root, which were 59% of one test machine's disk.
 
-**Test.** `VerdictBuilderTest.namesTheLackOfSpaceForALogFile`, expected to fail. It covers the ratio; a fix in `HdfsStatus` alone must change the test's status.
+**Test.** `VerdictBuilderTest.namesTheLackOfSpaceForALogFile`.
+
+**Cost.** None. The verdict still does not mention the coordinator's failed trial files; it names the stalled logs and the full disks.

@@ -74,7 +74,7 @@ public final class CoordinatorVerdictSource implements VerdictSource {
         () -> WriterTimeLimit.getValidity(settings, environment.getClusterVersion());
     endpoint = RuntimeSettings.getEndpoint(settings);
     disk = DiskWatcher.startPolls(settings);
-    hdfs = new HdfsWatcher(environment, fileStore);
+    hdfs = new HdfsWatcher(environment, settings, fileStore);
     nameNodes =
         MemberProbe.startProbes(
             HdfsDefaults.getNameNodeAddresses(settings).stream()

@@ -3,7 +3,9 @@ package io.froe.daemon.verdict;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.froe.hdfs.client.HdfsFileStore;
 import io.froe.hdfs.client.HdfsStatus;
+import io.froe.log.write.LogWriter;
 import io.froe.runtime.Environment;
+import io.froe.runtime.Settings;
 import io.froe.runtime.process.DaemonThreads;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
@@ -22,12 +24,14 @@ final class HdfsWatcher {
 
   private final Environment environment;
   private final HdfsFileStore fileStore;
+  private final long logFileLength;
   private volatile Optional<HdfsStatus> status = Optional.empty();
   private volatile List<String> keptReplicaLocations = List.of();
   // The start of the first attempt after the last answer.
   private volatile long attemptNanos;
 
-  HdfsWatcher(Environment environment, HdfsFileStore fileStore) {
+  HdfsWatcher(Environment environment, Settings settings, HdfsFileStore fileStore) {
+    logFileLength = LogWriter.computeMaxFileLength(settings);
     this.environment = environment;
     this.fileStore = fileStore;
     attemptNanos = environment.getMonotonicNanos();
@@ -72,7 +76,7 @@ final class HdfsWatcher {
 
   private void pollStatus() {
     try {
-      status = Optional.of(fileStore.fetchStatus());
+      status = Optional.of(fileStore.fetchStatus(logFileLength));
       attemptNanos = environment.getMonotonicNanos() + POLL_INTERVAL.toNanos();
     } catch (IOException | RuntimeException e) {
       logger.debug("Cannot fetch the status of HDFS: {}", e.toString());

@@ -40,6 +40,10 @@ final class VerdictBuilder {
   private static final Duration MAX_ROLLUP_FAILURE = Duration.ofMinutes(1);
 
   private static final double MIN_REMAINING_FRACTION = 0.15;
+
+  /** Four log files. Reservations and segments are not in the used space, so no ratio shows them. */
+  private static final long MIN_REMAINING_BYTES_PER_NODE = 2L << 30;
+
   private static final int MAX_LISTED_NAME_COUNT = 5;
 
   private final ClusterVerdict.Builder verdict = ClusterVerdict.newBuilder();
@@ -84,6 +88,12 @@ final class VerdictBuilder {
           Cause.LOW_SPACE,
           "HDFS has %d%% of its space left.",
           100 * hdfs.remainingBytes() / usableBytes);
+    } else if (hdfs.remainingBytes() < MIN_REMAINING_FRACTION * hdfs.capacityBytes()
+        && hdfs.remainingBytes() < MIN_REMAINING_BYTES_PER_NODE * hdfs.liveCount()) {
+      addProblem(
+          Cause.LOW_SPACE,
+          "HDFS has %d MB of space left for each DataNode, beside what open files have reserved.",
+          (hdfs.remainingBytes() / hdfs.liveCount()) >> 20);
     }
   }
 

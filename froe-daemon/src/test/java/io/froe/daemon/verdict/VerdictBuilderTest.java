@@ -23,7 +23,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class VerdictBuilderTest {
   private ClusterTime.Condition time =
@@ -147,9 +146,6 @@ final class VerdictBuilderTest {
 
   /** Open logs have reserved all but 300 MB of each disk: room for a data block, but no segment. */
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/full-datanodes-unreported.md",
-      withExceptions = AssertionError.class)
   void namesTheLackOfSpaceForALogFile() {
     addTerm(10, Duration.ZERO, List.of());
     builder.addServers(Map.of("a", STOPPED, "b", WORKING), /* isComplete= */ true);

@@ -83,8 +83,8 @@ public final class HdfsFileStore extends SegmentLogStore implements Closeable {
   }
 
   /** Asks the active NameNode for its mode, its space and its DataNodes. */
-  public HdfsStatus fetchStatus() throws IOException {
-    return files.fetchStatus();
+  public HdfsStatus fetchStatus(long logFileLength) throws IOException {
+    return files.fetchStatus(logFileLength);
   }
 
   /** Releases the clients. Files that are still open are closed first, which may block. */

@@ -20,7 +20,7 @@ import org.apache.hadoop.security.AccessControlException;
  * The state of HDFS as a whole. Sizes count every replica.
  *
  * @param liveCount the DataNodes in service that answer; 0 if this user may not list them
- * @param fullNodes the addresses of those of them without room for a block
+ * @param fullNodes the addresses of those of them without room for a data block or a log file
  * @param deadNodes the addresses of the DataNodes in service that do not answer
  */
 public record HdfsStatus(
@@ -36,7 +36,7 @@ public record HdfsStatus(
 
   private static final long PING_TIMEOUT_MILLIS = 2000;
 
-  static HdfsStatus fetchStatus(DFSClient client, DataNodeProber prober, long blockSize)
+  static HdfsStatus fetchStatus(DFSClient client, DataNodeProber prober, long requiredBytes)
       throws IOException {
     FsStatus space = client.getDiskStatus();
     boolean isInSafeMode =
@@ -64,7 +64,7 @@ public record HdfsStatus(
         space.getRemaining(),
         liveNodes.size(),
         liveNodes.stream()
-            .filter(node -> node.getRemaining() < blockSize)
+            .filter(node -> node.getRemaining() < requiredBytes)
             .map(DatanodeInfo::getXferAddr)
             .toList(),
         Sets.difference(pingsByNode.keySet(), liveNodes).stream()

@@ -198,13 +198,13 @@ final class PlainHdfsStore implements FileStore, Closeable {
     return new DataNodeRegistry(client);
   }
 
-  HdfsStatus fetchStatus() throws IOException {
-    return HdfsStatus.fetchStatus(client, prober, dataBlockSize);
+  HdfsStatus fetchStatus(long logFileLength) throws IOException {
+    return HdfsStatus.fetchStatus(client, prober, Math.max(dataBlockSize, logFileLength));
   }
 
   @Override
   public List<String> listUnresponsiveNodes() throws IOException {
-    return fetchStatus().deadNodes();
+    return fetchStatus(/* logFileLength= */ 0).deadNodes();
   }
 
   @Override

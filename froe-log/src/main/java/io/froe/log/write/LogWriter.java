@@ -119,6 +119,11 @@ public final class LogWriter implements AutoCloseable {
     return writer;
   }
 
+  /** Returns the space that each open file reserves on its DataNodes. */
+  public static long computeMaxFileLength(Settings settings) {
+    return LogFileSupplier.computeMaxFileLength(settings);
+  }
+
   /**
    * Copies one record into the log's buffer. Callers bound {@link #getBufferedBytes}.
    *

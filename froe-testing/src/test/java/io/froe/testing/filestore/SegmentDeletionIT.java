@@ -93,7 +93,7 @@ class SegmentDeletionIT {
     hdfs.startNodes(List.of(nameNode, dataNode));
 
     assertReplicasStay(replicas);
-    assertThat(hdfs.store.fetchStatus().isInSafeMode()).isFalse();
+    assertThat(hdfs.store.fetchStatus(0).isInSafeMode()).isFalse();
   }
 
   private String writeSegment() throws IOException {
