@@ -37,6 +37,11 @@ public interface Environment {
     return 0;
   }
 
+  /** Returns the load of this process's processors, by all programs, since the last call. */
+  default ProcessorLoad measureProcessorLoad() {
+    return ProcessorLoad.UNKNOWN;
+  }
+
   /** Creates a pool that starts tasks in submission order, at most {@code threadCount} at once. */
   Executor createExecutor(String name, int threadCount);
 

@@ -10,6 +10,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Queue;
@@ -47,6 +48,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   private final ClusterVersion clusterVersion;
   private final ScheduledThreadPoolExecutor timer;
   private final Queue<ExecutorService> executors;
+  private final ProcessorMeter processorMeter = new ProcessorMeter(Path.of("/proc"));
 
   private SystemEnvironment(
       MeterRegistry meterRegistry,
@@ -108,6 +110,11 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   @Override
   public double getHostCpuLoad() {
     return measureHostCpuLoad();
+  }
+
+  @Override
+  public ProcessorLoad measureProcessorLoad() {
+    return processorMeter.measureLoad();
   }
 
   /** See {@link Environment#getHostCpuLoad}. */

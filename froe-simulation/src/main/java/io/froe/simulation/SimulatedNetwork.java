@@ -222,9 +222,19 @@ public final class SimulatedNetwork {
 
   /** Returns the time until a packet has arrived, after one retransmission if it is lost. */
   public long drawTransitNanos(String sourceHost, String destinationHost, int byteCount) {
-    long nanos = drawHostTransitNanos(sourceHost, destinationHost, byteCount);
+    return drawTransitNanos(sourceHost, destinationHost, byteCount, RETRANSMISSION_NANOS);
+  }
+
+  /** Draws the time of a connection's first packet, or of its answer, which TCP repeats later. */
+  long drawHandshakeNanos(String sourceHost, String destinationHost) {
+    return drawTransitNanos(sourceHost, destinationHost, 0, Duration.ofSeconds(1).toNanos());
+  }
+
+  private long drawTransitNanos(
+      String sourceHost, String destinationHost, int byteCount, long retransmissionNanos) {
+    long nanos = drawHostTransitNanos(sourceHost, destinationHost, byteCount, retransmissionNanos);
     return crossesSites(sourceHost, destinationHost)
-        ? nanos + drawLinkNanos(siteLinkQuality, siteLinkQuality, byteCount)
+        ? nanos + drawLinkNanos(siteLinkQuality, siteLinkQuality, byteCount, retransmissionNanos)
         : nanos;
   }
 
@@ -233,18 +243,20 @@ public final class SimulatedNetwork {
         != destinationHost.startsWith(SECOND_SITE_PREFIX);
   }
 
-  private long drawHostTransitNanos(String sourceHost, String destinationHost, int byteCount) {
+  private long drawHostTransitNanos(
+      String sourceHost, String destinationHost, int byteCount, long retransmissionNanos) {
     if (qualitiesByHost.isEmpty() || sourceHost.equals(destinationHost)) {
       return drawLatencyNanos();
     }
     LinkQuality source = qualitiesByHost.getOrDefault(sourceHost, LinkQuality.HEALTHY);
     LinkQuality destination = qualitiesByHost.getOrDefault(destinationHost, LinkQuality.HEALTHY);
-    return drawLatencyNanos() + drawLinkNanos(source, destination, byteCount);
+    return drawLatencyNanos() + drawLinkNanos(source, destination, byteCount, retransmissionNanos);
   }
 
-  private long drawLinkNanos(LinkQuality source, LinkQuality destination, int byteCount) {
+  private long drawLinkNanos(
+      LinkQuality source, LinkQuality destination, int byteCount, long retransmissionNanos) {
     return source.delay().toNanos()
-        + (simulation.drawBoolean(source.lossProbability()) ? RETRANSMISSION_NANOS : 0)
+        + (simulation.drawBoolean(source.lossProbability()) ? retransmissionNanos : 0)
         + byteCount
             * 1_000_000_000L
             / Math.min(source.bytesPerSecond(), destination.bytesPerSecond());

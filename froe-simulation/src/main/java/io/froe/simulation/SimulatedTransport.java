@@ -69,8 +69,8 @@ final class SimulatedTransport implements Transport {
     CompletableFuture<PortState> result = new CompletableFuture<>();
     String host = network.getHost(endpoint);
     long roundTripNanos =
-        network.drawTransitNanos(process.getHost(), host, 0)
-            + network.drawTransitNanos(host, process.getHost(), 0);
+        network.drawHandshakeNanos(process.getHost(), host)
+            + network.drawHandshakeNanos(host, process.getHost());
     if (network.isRoundTripOpen(process.getHost(), host) && roundTripNanos < timeout.toNanos()) {
       process.schedule(
           Duration.ofNanos(roundTripNanos),

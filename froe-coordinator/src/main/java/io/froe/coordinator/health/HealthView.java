@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
-import com.google.common.net.HostAndPort;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.froe.coordinator.health.Verdict.Action;
 import io.froe.protocol.HealthReport;
@@ -66,6 +65,7 @@ final class HealthView {
   private final Map<NodeId, String> hostsByDataNode = new TreeMap<>();
   private final Map<NodeId, NodeHistory> historiesByNode = new TreeMap<>();
   private final SilenceRules silenceRules;
+  private final BusyNodes busyNodes;
   private final StallRules stallRules = new StallRules(servers);
   private final EvictionBudget budget =
       new EvictionBudget(servers, hostsByDataNode.keySet(), historiesByNode);
@@ -89,6 +89,7 @@ final class HealthView {
     unresponsiveTimeout = settings.get(LivenessSettings.UNRESPONSIVE_TIMEOUT);
     silenceRules = new SilenceRules(settings, servers, now);
     roundStartNanos = now;
+    busyNodes = new BusyNodes(servers, hostsByDataNode, now);
   }
 
   /** Adds a live server; {@code isNew} unless it registered in an earlier term. */
@@ -105,6 +106,7 @@ final class HealthView {
 
   void removeServer(long incarnation) {
     if (serversByIncarnation.remove(incarnation) != null) {
+      busyNodes.recordRecovery(roundStartNanos);
       servers.forEach(server -> server.reportsByWitness.remove(incarnation));
     }
   }
@@ -162,6 +164,7 @@ final class HealthView {
     witness.nameNodeSilenceMillis = report.getNameNodeSilenceMillis();
     witness.hasLogAdvanced |= report.getHasLogAdvanced();
     witness.hostCpuLoad = report.getHostCpuLoad();
+    witness.processors = report.getProcessors();
     witness.cpuUsage = report.getCpuUsage();
     witness.logBytesPerSecond = report.getLogBytesPerSecond();
     witness.isStopping = report.getIsStopping();
@@ -269,11 +272,17 @@ final class HealthView {
       }
     }
     LoadRatios loads = new LoadRatios(servers);
-    Map<NodeId, Finding> findings = links.findFaultyServers(loads, this::isEvicted);
+    busyNodes.findBusyNodes(now);
+    Map<NodeId, Finding> findings = links.findFaultyServers(loads, busyNodes, this::isEvicted);
     PipelineAnalysis.Result syncs =
         pipelines.findFaultyNodes(loads, node -> isEvicted(node) || findings.containsKey(node));
     Maps.filterKeys(syncs.findings(), node -> !hasLastTrialFailed || isEvicted(node))
-        .forEach(findings::putIfAbsent);
+        .forEach(
+            (node, finding) ->
+                findings.merge(
+                    node,
+                    finding,
+                    (first, second) -> busyNodes.explainsFinding(node, first) ? second : first));
     // A server that was fenced during the round keeps the evidence for that.
     Set<NodeId> liveServers =
         servers.stream().map(server -> server.id).collect(ImmutableSet.toImmutableSet());
@@ -288,6 +297,8 @@ final class HealthView {
             node -> !isMinority || requireNonNull(findings.get(node)).cause() != Cause.PARTITIONED);
       }
     }
+    // Only now, because busy nodes explain the delays of their peers, and count as an overload.
+    busyNodes.removeExplainedFindings(findings);
     servers.stream()
         .filter(server -> silenceRules.isInAllowedPause(server, now))
         .forEach(server -> findings.remove(server.id));
@@ -295,7 +306,11 @@ final class HealthView {
     needsTrialFile =
         hasLastTrialFailed
             || stallRules.hasStalledServer()
-            || !syncs.findings().keySet().stream().allMatch(this::isEvicted);
+            || !syncs.findings().entrySet().stream()
+                .allMatch(
+                    entry ->
+                        isEvicted(entry.getKey())
+                            || busyNodes.explainsFinding(entry.getKey(), entry.getValue()));
     Maps.filterKeys(stalls, server -> isEvicted(server.id))
         .forEach((server, finding) -> findings.put(server.id, finding));
 
@@ -439,10 +454,9 @@ final class HealthView {
   }
 
   private void evictDataNodesOfHost(ObservedServer server, Finding finding) {
-    String host = getHost(server);
+    String host = server.host;
     if (!HOST_CAUSES.contains(finding.cause())
-        || servers.stream()
-            .anyMatch(other -> !isEvicted(other.id) && getHost(other).equals(host))) {
+        || servers.stream().anyMatch(other -> !isEvicted(other.id) && other.host.equals(host))) {
       return;
     }
     hostsByDataNode.forEach(
@@ -452,10 +466,6 @@ final class HealthView {
             evictNode(node, finding);
           }
         });
-  }
-
-  private static String getHost(ObservedServer server) {
-    return HostAndPort.fromString(server.address.getEndpoint()).getHost();
   }
 
   private boolean isEvicted(NodeId node) {

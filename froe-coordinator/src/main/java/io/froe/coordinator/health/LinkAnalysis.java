@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -112,6 +113,27 @@ final class LinkAnalysis {
     }
   }
 
+  /** The connection attempts from and to one server. */
+  private static final class Connects {
+    long failedCount;
+    long lateCount;
+    double minMillis = Double.POSITIVE_INFINITY;
+
+    void addEvidence(PeerEvidence evidence) {
+      failedCount += evidence.getFailedConnectCount();
+      lateCount += evidence.getLateConnectCount();
+      if (evidence.getMinConnectMicros() > 0) {
+        minMillis = Math.min(minMillis, evidence.getMinConnectMicros() / 1e3);
+      }
+    }
+
+    /** A witness does not examine the first failure on a link. A lost attempt is never late. */
+    boolean areFailuresLate() {
+      return lateCount > 0 && 3 * lateCount >= failedCount;
+    }
+  }
+
+  private final Map<NodeId, Connects> connectsByServer = new HashMap<>();
   private final Graph lossPercents = new Graph();
   private final Graph pingMillis = new Graph();
   // By the connecting server, because a firewall may block one direction only.
@@ -121,6 +143,8 @@ final class LinkAnalysis {
     if (witness.equals(peer)) {
       return; // Two incarnations of one server.
     }
+    getConnects(witness).addEvidence(evidence);
+    getConnects(peer).addEvidence(evidence);
     failedConnects.merge(
         new DirectedLink(witness, peer),
         new Total(evidence.getFailedConnectCount(), evidence.getConnectCount()),
@@ -146,31 +170,49 @@ final class LinkAnalysis {
    * the other end has no working link. Otherwise a faulty server would keep a recovered one from
    * passing its probation, and so from replacing it.
    */
-  Map<NodeId, Finding> findFaultyServers(LoadRatios loads, Predicate<NodeId> isEvicted) {
+  Map<NodeId, Finding> findFaultyServers(
+      LoadRatios loads, BusyNodes busyNodes, Predicate<NodeId> isEvicted) {
+    Predicate<NodeId> answersLate =
+        server -> busyNodes.isBusy(server) && getConnects(server).areFailuresLate();
+    failedConnects
+        .keySet()
+        .removeIf(link -> answersLate.test(link.source) || answersLate.test(link.destination));
     Map<NodeId, Finding> findings = findPartitionedServers(isEvicted);
     findings.keySet().forEach(lossPercents::removeServer);
     for (Outlier outlier : lossPercents.removeOutliers(MIN_LOSS_PERCENT, loads::getRatio)) {
-      findings.put(
-          outlier.server,
+      Finding finding =
           Finding.formatFinding(
-              Cause.PACKET_LOSS,
-              "%.0f%% of its connection attempts fail, against %.0f%% of its peers'",
-              outlier.value,
-              outlier.peerValue));
+                  Cause.PACKET_LOSS,
+                  "%.0f%% of its connection attempts fail, against %.0f%% of its peers'",
+                  outlier.value,
+                  outlier.peerValue)
+              .withLoadAsPossibleCause(outlier.value <= BusyNodes.MAX_LOSS_PERCENT);
+      // Otherwise its pings decide, whose limit follows the load.
+      if (!getConnects(outlier.server).areFailuresLate()
+          && !busyNodes.explainsFinding(outlier.server, finding)) {
+        findings.put(outlier.server, finding);
+      }
     }
     findings.keySet().forEach(pingMillis::removeServer);
-    for (Outlier outlier :
-        pingMillis.removeOutliers(
-            loads.scaleMinLatency(MIN_PING_MILLIS), loads::getLatencyFactor)) {
+    double minPingMillis = loads.scaleMinLatency(MIN_PING_MILLIS);
+    for (Outlier outlier : pingMillis.removeOutliers(minPingMillis, loads::getLatencyFactor)) {
+      // A kernel accepts connections however busy its processes are, so they time the network.
+      boolean hasFastNetwork = getConnects(outlier.server).minMillis <= minPingMillis;
       findings.put(
           outlier.server,
           Finding.formatFinding(
-              Cause.SLOW_RESPONSES,
-              "its pings take %.0f ms, against %.1f ms of its peers",
-              outlier.value,
-              outlier.peerValue));
+                  Cause.SLOW_RESPONSES,
+                  "its pings take %.0f ms, against %.1f ms of its peers",
+                  outlier.value,
+                  outlier.peerValue)
+              .withLoadAsPossibleCause(
+                  hasFastNetwork && BusyNodes.allowsLatency(outlier.value, outlier.peerValue)));
     }
     return findings;
+  }
+
+  private Connects getConnects(NodeId server) {
+    return connectsByServer.computeIfAbsent(server, unused -> new Connects());
   }
 
   /** Counts a fast link to the coordinator, and a connection outside {@code brokenPeers}. */

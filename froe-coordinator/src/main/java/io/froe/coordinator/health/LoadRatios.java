@@ -54,7 +54,7 @@ final class LoadRatios {
     return idleMillis / idleShare;
   }
 
-  private static double computeMedian(
+  static double computeMedian(
       Collection<ObservedServer> servers, ToDoubleFunction<ObservedServer> load) {
     double[] loads = servers.stream().mapToDouble(load).sorted().toArray();
     return loads.length == 0 ? 0 : loads[(loads.length - 1) / 2];

@@ -1,8 +1,10 @@
 package io.froe.coordinator.health;
 
+import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Longs;
 import io.froe.protocol.Heartbeat;
 import io.froe.protocol.PeerEvidence;
+import io.froe.protocol.ProcessorEvidence;
 import io.froe.protocol.ServerAddress;
 import java.time.Duration;
 import java.util.Map;
@@ -19,6 +21,7 @@ final class ObservedServer {
 
   final ServerAddress address;
   final NodeId id;
+  final String host;
   final long addedNanos;
   final Map<Long, WitnessReport> reportsByWitness = new TreeMap<>();
 
@@ -42,6 +45,7 @@ final class ObservedServer {
   boolean hasLogAdvanced;
   double cpuUsage;
   double hostCpuLoad;
+  ProcessorEvidence processors = ProcessorEvidence.getDefaultInstance();
   double logBytesPerSecond;
   boolean hasCostlyWork;
   boolean isStopping;
@@ -52,6 +56,7 @@ final class ObservedServer {
     this.addedNanos = addedNanos;
     this.address = address;
     id = NodeId.createServerId(address.getName());
+    host = HostAndPort.fromString(address.getEndpoint()).getHost();
     sessionTimeoutNanos = sessionTimeout.toNanos();
   }
 

@@ -105,11 +105,12 @@ final class PipelineAnalysis {
                     node,
                     new LinkedHashSet<>(ownSamples),
                     Finding.formatFinding(
-                        Cause.SLOW_SYNCS,
-                        "syncs take at least %.0f ms in %d of its pipelines, against %.1f ms without it",
-                        ownSamples.get(0).millis,
-                        ownSamples.size(),
-                        peerMillis)));
+                            Cause.SLOW_SYNCS,
+                            "syncs take at least %.0f ms in %d of its pipelines, against %.1f ms without it",
+                            ownSamples.get(0).millis,
+                            ownSamples.size(),
+                            peerMillis)
+                        .withLoadAsPossibleCause(BusyNodes.allowsLatency(bestMillis, peerMillis))));
           }
         });
     List<NodeId> candidateNodes = candidates.stream().map(Candidate::node).toList();

@@ -155,8 +155,11 @@ final class SilenceRules {
     witnesses =
         findAgreeingWitnesses(
             server, PeerEvidence::getProcessSilenceMillis, processTimeoutNanos, now);
-    // A new process runs cold code, so at first only its lock decides.
-    if (!witnesses.isEmpty() && now - server.addedNanos >= graceNanos) {
+    // A new process runs cold code, so at first only its lock decides. So it does in a heavy
+    // replay.
+    if (!witnesses.isEmpty()
+        && now - server.addedNanos >= graceNanos
+        && !(BusyNodes.isSaturatedByReplay(server) && measureSilence(server, now) < graceNanos)) {
       return Optional.of(
           Finding.formatFinding(
               Cause.PROCESS_HUNG,

@@ -41,7 +41,9 @@ final class VerdictBuilder {
 
   private static final double MIN_REMAINING_FRACTION = 0.15;
 
-  /** Four log files. Reservations and segments are not in the used space, so no ratio shows them. */
+  /**
+   * Four log files. Reservations and segments are not in the used space, so no ratio shows them.
+   */
   private static final long MIN_REMAINING_BYTES_PER_NODE = 2L << 30;
 
   private static final int MAX_LISTED_NAME_COUNT = 5;

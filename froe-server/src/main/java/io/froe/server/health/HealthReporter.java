@@ -12,8 +12,10 @@ import io.froe.protocol.HealthViewServiceGrpc;
 import io.froe.protocol.NodeHealth;
 import io.froe.protocol.PeerServiceGrpc;
 import io.froe.protocol.PingMessage;
+import io.froe.protocol.ProcessorEvidence;
 import io.froe.protocol.ServerAddress;
 import io.froe.runtime.Environment;
+import io.froe.runtime.ProcessorLoad;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.LogStore;
@@ -44,6 +46,9 @@ public final class HealthReporter {
   private static final int INTERVALS_PER_REPORT = 2;
   private static final int INTERVALS_PER_LOAD_SAMPLE = 5;
 
+  /** A host that gets less of its processors is starved, whatever it does with them. */
+  private static final double MIN_UNSTOLEN_SHARE = 0.25;
+
   private final Environment environment;
   private final ServerAddress address;
   private final CoordinatorLocator locator;
@@ -63,6 +68,7 @@ public final class HealthReporter {
   private volatile boolean hasReportFailed;
   private volatile double cpuUsage;
   private volatile double hostCpuLoad;
+  private volatile ProcessorEvidence processors = ProcessorEvidence.getDefaultInstance();
   private volatile long reportedDurablePosition;
   private volatile double logBytesPerSecond;
 
@@ -71,6 +77,7 @@ public final class HealthReporter {
   private long intervalStartNanos;
   private long loadSampleNanos;
   private long sampledCpuNanos;
+  private long pauseNanos;
   private long sampledLogPosition;
 
   public HealthReporter(
@@ -149,7 +156,9 @@ public final class HealthReporter {
   private void runInterval() {
     long dueNanos = intervalStartNanos + PeerProbe.INTERVAL.toNanos();
     intervalStartNanos = environment.getMonotonicNanos();
-    reportDelayNanos.addAndGet(Math.max(0, intervalStartNanos - dueNanos));
+    long latenessNanos = Math.max(0, intervalStartNanos - dueNanos);
+    reportDelayNanos.addAndGet(latenessNanos);
+    pauseNanos += latenessNanos;
     if (++intervalCount % INTERVALS_PER_LOAD_SAMPLE == 0) {
       sampleLoad();
     }
@@ -178,6 +187,17 @@ public final class HealthReporter {
     long cpuNanos = environment.getProcessCpuNanos();
     cpuUsage = (double) (cpuNanos - sampledCpuNanos) / (now - loadSampleNanos);
     hostCpuLoad = environment.getHostCpuLoad();
+    ProcessorLoad load = environment.measureProcessorLoad();
+    double availableProcessors =
+        environment.getProcessorCount() * Math.max(MIN_UNSTOLEN_SHARE, 1 - load.stolenShare());
+    processors =
+        ProcessorEvidence.newBuilder()
+            .setProcessShare(cpuUsage / availableProcessors)
+            // Only the JDK's load knows a container's quota.
+            .setSaturation(Math.max(hostCpuLoad, load.saturation()))
+            .setPauseShare((double) pauseNanos / (now - loadSampleNanos))
+            .build();
+    pauseNanos = 0;
     long logPosition = log.getAppendPosition();
     logBytesPerSecond = (logPosition - sampledLogPosition) * 1e9 / (now - loadSampleNanos);
     sampledLogPosition = logPosition;
@@ -204,6 +224,13 @@ public final class HealthReporter {
             .addAllPipelines(log.getSyncRecorder().takeEvidence())
             .addAllEarlierVerdicts(includesVerdicts ? verdicts.getNodesList() : List.of());
     reportedDurablePosition = durablePosition;
+    if (environment.getClusterVersion().isFinalized()) {
+      report.setProcessors(processors);
+    } else {
+      report
+          .getPeersBuilderList()
+          .forEach(peer -> peer.clearMinConnectMicros().clearLateConnectCount());
+    }
     if (hasReportFailed) {
       // This report may wait in a stalled connection, and would then describe the past.
       report.clearPeers().clearPipelines();

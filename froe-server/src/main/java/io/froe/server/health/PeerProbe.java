@@ -12,11 +12,13 @@ import io.froe.runtime.network.PortState;
 import io.froe.transport.Transport;
 import io.froe.transport.UnaryCalls;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Probes one other server: its kernel with connection attempts, and its process with pings. At most
- * one of each is outstanding. Pings have their own connection, so they never queue behind rows.
+ * one of each is outstanding, besides the attempts that tell lateness from loss. Pings have their
+ * own connection, so they never queue behind rows.
  *
  * <p>Thread-safe.
  */
@@ -25,6 +27,12 @@ final class PeerProbe {
 
   /** Ends an attempt before the next is due. TCP would repeat a lost one only after 1 s. */
   private static final Duration CONNECT_TIMEOUT = Duration.ofMillis(160);
+
+  /** Ends before TCP's repetition, so an attempt that succeeds has lost no packet. */
+  private static final Duration LATE_CONNECT_TIMEOUT = Duration.ofMillis(800);
+
+  /** For this long after a failed attempt, each one has a companion with the longer timeout. */
+  private static final long LATENESS_CHECK_NANOS = Duration.ofSeconds(10).toNanos();
 
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(2);
 
@@ -37,6 +45,7 @@ final class PeerProbe {
   private boolean hasConnectFailed;
   // A count, not a time, so that a pause of this process adds nothing.
   private int silentConnectCount;
+  private @Nullable Long lastSilenceNanos;
   private boolean isPinging;
   private @Nullable Long unansweredSinceNanos;
   private long countedUntilNanos;
@@ -48,13 +57,33 @@ final class PeerProbe {
   }
 
   void startConnect() {
+    long startNanos = environment.getMonotonicNanos();
+    boolean checksLateness;
     synchronized (this) {
       if (isConnecting) {
         return;
       }
       isConnecting = true;
+      checksLateness =
+          lastSilenceNanos != null && startNanos - lastSilenceNanos < LATENESS_CHECK_NANOS;
     }
-    transport.probePort(peer.getEndpoint(), CONNECT_TIMEOUT).thenAccept(this::finishConnect);
+    CompletableFuture<PortState> attempt = transport.probePort(peer.getEndpoint(), CONNECT_TIMEOUT);
+    attempt.thenAccept(state -> finishConnect(state, startNanos));
+    if (checksLateness) {
+      transport
+          .probePort(peer.getEndpoint(), LATE_CONNECT_TIMEOUT)
+          .thenApply(
+              state ->
+                  state == PortState.OPEN
+                      && environment.getMonotonicNanos() - startNanos >= CONNECT_TIMEOUT.toNanos())
+          .thenAcceptBoth(
+              attempt,
+              (isLate, state) -> {
+                if (isLate && state == PortState.SILENT) {
+                  countLateConnect();
+                }
+              });
+    }
   }
 
   void startPing(PingMessage message) {
@@ -99,7 +128,18 @@ final class PeerProbe {
     return result;
   }
 
-  private synchronized void finishConnect(PortState state) {
+  private synchronized void countLateConnect() {
+    evidence.setLateConnectCount(evidence.getLateConnectCount() + 1);
+  }
+
+  private synchronized void finishConnect(PortState state, long startNanos) {
+    long nowNanos = environment.getMonotonicNanos();
+    long micros = Math.max(1, NANOSECONDS.toMicros(nowNanos - startNanos));
+    if (state == PortState.SILENT) {
+      lastSilenceNanos = nowNanos;
+    } else if (evidence.getMinConnectMicros() == 0 || micros < evidence.getMinConnectMicros()) {
+      evidence.setMinConnectMicros(micros);
+    }
     isConnecting = false;
     hasConnectFailed = state != PortState.OPEN;
     silentConnectCount = state == PortState.SILENT ? silentConnectCount + 1 : 0;

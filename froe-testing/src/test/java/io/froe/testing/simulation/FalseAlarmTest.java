@@ -76,6 +76,21 @@ final class FalseAlarmTest {
     assertNoServerEvicted();
   }
 
+  /** A hypervisor pauses it for a tenth of the time, so its packets are late and none is lost. */
+  @Test
+  void blamesNoPacketLossOnAHostThatAnswersLate() {
+    for (int index = 0; index < 30; index++) {
+      cluster
+          .getNetwork()
+          .setLinkQuality("server-1", LinkQuality.createDelayed(Duration.ofMillis(170)));
+      load.runSeconds(0.1);
+      cluster.getNetwork().setLinkQuality("server-1", LinkQuality.HEALTHY);
+      load.runSeconds(0.83);
+    }
+
+    assertThat(load.countVerdicts("evict.packet-loss")).isZero();
+  }
+
   @Test
   void sparesEquallySlowNodes() {
     cluster
