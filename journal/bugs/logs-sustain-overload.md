@@ -16,4 +16,8 @@ That alone passed in the simulation, but on real processes 376 logs still abando
 
 **Limit.** A log still abandons some files before it detects an overload, and again after each fast header sync. HDFS also fails a pipeline that is silent for 2 s. With both fixes and about four cores for 400 servers and six DataNodes, the test's processes stalled for seconds, 358 logs left over 4,600 files in 196 s, and the run was stopped.
 
-**Open.** Under intermittent stalls, each one starts the backoff again. `stopsReplacingFilesWhileEveryDataNodeStallsIntermittently`, expected to fail, creates 47 files in 20 stalls of 3 s. A simulated cluster of three servers created 315, fenced nobody, and had its normal latency 5 s later. Keeping the backoff after fast syncs passed that test, but a log then stayed on one stalled DataNode for 5 to 8 s instead of under 1 s, and four other tests failed. That attempt was undone.
+**Intermittent stalls.** Each one started the backoff again: a log created 47 files in 20 stalls of 3 s. A simulated cluster of three servers created 315, fenced nobody, and had its normal latency 5 s later. Keeping the backoff after fast syncs passed that test, but a log then stayed on one stalled DataNode for 5 to 8 s instead of under 1 s, and four other tests failed. That attempt was undone.
+
+A segment's writer sees each replica, and so needs no memory of earlier stalls. While no replica at all has flushed a sync, for up to 4 s, it abandons no header, orders no replacement for a standby that is stalled alike, and moves to no segment with fewer replicas. One stalled DataNode is left as fast as before. `stopsReplacingSegmentsWhileEveryDataNodeStallsIntermittently` shows it. The cost, reasoned: if all nodes of both segments stall and others work, the log waits up to 4 s longer.
+
+**Open.** The pipeline of an HDFS file hides its replicas, so logs before finalization still do this. `stopsReplacingHdfsFilesWhileEveryDataNodeStallsIntermittently` is expected to fail.

@@ -111,6 +111,11 @@ final class SimulatedSegmentWriter implements PipelinedFile {
   }
 
   @Override
+  public boolean isStalledOnAllReplicas(Duration maxAge) {
+    return segment.isStalledOnAllReplicas(maxAge);
+  }
+
+  @Override
   public SegmentLayout getLayout() {
     return segment.getLayout();
   }

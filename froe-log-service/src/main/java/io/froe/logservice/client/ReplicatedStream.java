@@ -101,6 +101,13 @@ final class ReplicatedStream {
     return sync != null && environment.getMonotonicNanos() - sync.quorumNanos >= minLag.toNanos();
   }
 
+  synchronized boolean isStalledOnAllReplicas(Duration maxAge) {
+    Sync sync = outstandingSyncs.peek();
+    return sync != null
+        && countFlushes(sync.ordinal) == 0
+        && environment.getMonotonicNanos() - sync.startNanos < maxAge.toNanos();
+  }
+
   synchronized List<ReplicaSyncs> takeReplicaSyncs() {
     List<ReplicaSyncs> syncs = meters.stream().map(ReplicaMeter::takeSyncs).toList();
     meters.removeIf(ReplicaMeter::hasEnded);

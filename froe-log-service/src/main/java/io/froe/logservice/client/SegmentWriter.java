@@ -193,6 +193,11 @@ final class SegmentWriter implements PipelinedFile {
   }
 
   @Override
+  public boolean isStalledOnAllReplicas(Duration maxAge) {
+    return stream.isStalledOnAllReplicas(maxAge);
+  }
+
+  @Override
   public SegmentLayout getLayout() {
     return layout;
   }

@@ -67,6 +67,9 @@ final class HeaderSync {
       long delayNanos = Math.min(remainingNanos, SyncTimeout.NODE_CHECK_INTERVAL.toNanos());
       environment.await(
           CompletableFuture.anyOf(result, environment.createDelay(Duration.ofNanos(delayNanos))));
+      if (OverloadDetector.hasCommonStall(file)) {
+        continue;
+      }
       if (result.isDone() || (endsAtUnresponsiveNode && file.getOutput().hasUnresponsiveNode())) {
         return;
       }

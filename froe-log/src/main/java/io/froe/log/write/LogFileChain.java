@@ -333,7 +333,9 @@ final class LogFileChain {
       standbyCheck =
           new StandbyCheck(environment, standbyFile, output, () -> syncExecutor.execute(onChange));
     }
-    if (standbyCheck.needsReplacement()) {
+    if (standbyCheck.needsReplacement()
+        && !(OverloadDetector.hasCommonStall(currentFile)
+            && OverloadDetector.hasCommonStall(standbyFile))) {
       replaceStandby(currentFile);
     }
     return standbyCheck.hasSucceeded();
@@ -570,6 +572,7 @@ final class LogFileChain {
         || !isOverdue(sync, nowNanos)
         || standby == null
         || !supplier.canAbandonSync()
+        || (OverloadDetector.hasCommonStall(sync.file()) && supplier.isInferior(standby, sync.file()))
         || !verifyStandby(sync.file(), standby)) {
       return;
     }

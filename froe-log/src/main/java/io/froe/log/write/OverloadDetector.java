@@ -1,5 +1,7 @@
 package io.froe.log.write;
 
+import io.froe.log.format.LogFile;
+import io.froe.runtime.filestore.PipelinedFile;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.NavigableMap;
@@ -15,11 +17,23 @@ final class OverloadDetector {
 
   private static final int TIMEOUT_FACTOR = 4;
 
+  /** After this time, the nodes of one segment may all have failed. */
+  private static final Duration MAX_COMMON_STALL = Duration.ofSeconds(4);
+
   private final long slowSyncNanos;
   private final NavigableMap<Long, Long> lastSyncNanosByFileNumber = new TreeMap<>();
 
   OverloadDetector(Duration slowSyncTimeout) {
     slowSyncNanos = slowSyncTimeout.toNanos();
+  }
+
+  /**
+   * Returns whether no replica of {@code file} answers. They span several racks, so the cause is
+   * likely the writer's own host or one that all disks share, which another file would have too.
+   */
+  static boolean hasCommonStall(LogFile file) {
+    return file.getOutput() instanceof PipelinedFile segment
+        && segment.isStalledOnAllReplicas(MAX_COMMON_STALL);
   }
 
   /** Records a successful sync, also one that was abandoned, without its transfer time. */

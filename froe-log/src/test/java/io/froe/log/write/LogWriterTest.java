@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.froe.log.LogCodec;
 import io.froe.log.LogFixture;
@@ -382,10 +383,21 @@ class LogWriterTest {
   }
 
   @Test
+  void stopsReplacingSegmentsWhileEveryDataNodeStallsIntermittently() throws IOException {
+    assumeTrue(kind != LogKind.HDFS_FILES);
+    assertFewFilesInIntermittentStalls();
+  }
+
+  @Test
   @ExpectedToFail(
       value = "journal/bugs/logs-sustain-overload.md",
       withExceptions = AssertionError.class)
-  void stopsReplacingFilesWhileEveryDataNodeStallsIntermittently() throws IOException {
+  void stopsReplacingHdfsFilesWhileEveryDataNodeStallsIntermittently() throws IOException {
+    assumeTrue(kind == LogKind.HDFS_FILES);
+    assertFewFilesInIntermittentStalls();
+  }
+
+  private void assertFewFilesInIntermittentStalls() throws IOException {
     log.startWriter();
     for (int stallIndex = 0; stallIndex < 20; stallIndex++) {
       for (StorageNode node : log.hdfs.getNodes()) {
