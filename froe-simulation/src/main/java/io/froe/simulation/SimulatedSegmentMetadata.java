@@ -10,6 +10,7 @@ import io.froe.protocol.SegmentNode;
 import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.PlacementPreference;
 import io.froe.runtime.filestore.PlacementPreference.Candidate;
+import io.froe.runtime.filestore.WritableFile;
 import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -100,7 +101,7 @@ final class SimulatedSegmentMetadata implements SegmentMetadata {
   }
 
   @Override
-  public long getFileId(String path) throws IOException {
+  public long getFileId(String path, WritableFile file) throws IOException {
     return calls.call(
         FileOperation.SEGMENT_METADATA,
         path,

@@ -31,7 +31,11 @@ final class BusyNodesTest {
   private static final int PEER_LATENCY_MILLIS = 6;
   private static final String[] SLOW_NODES = {"server-3", "server-43", "datanode-3"};
 
-  private final HealthView view = new HealthView(Settings.DEFAULTS.withValue(RuntimeSettings.HEARTBEAT_INTERVAL, "1s"), incarnation -> false, 0);
+  private final HealthView view =
+      new HealthView(
+          Settings.DEFAULTS.withValue(RuntimeSettings.HEARTBEAT_INTERVAL, "1s"),
+          incarnation -> false,
+          0);
   private long nowNanos = Duration.ofHours(1).toNanos();
 
   private IntPredicate isSlowHost = host -> host == 3;

@@ -7,6 +7,7 @@ import io.froe.protocol.SegmentDescriptor;
 import io.froe.protocol.SegmentNode;
 import io.froe.rpc.server.security.NodeCredentials;
 import io.froe.runtime.filestore.PlacementPreference;
+import io.froe.runtime.filestore.WritableFile;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.EnumSet;
@@ -116,8 +117,8 @@ public final class HdfsSegmentMetadata implements SegmentMetadata {
   }
 
   @Override
-  public long getFileId(String path) throws IOException {
-    return getStatus(path).getFileId();
+  public long getFileId(String path, WritableFile file) {
+    return ((HdfsWritableFile) file).getFileId();
   }
 
   @Override

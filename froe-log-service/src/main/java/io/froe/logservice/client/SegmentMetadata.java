@@ -3,6 +3,7 @@ package io.froe.logservice.client;
 import io.froe.protocol.LogListing;
 import io.froe.protocol.SegmentDescriptor;
 import io.froe.protocol.SegmentNode;
+import io.froe.runtime.filestore.WritableFile;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -46,8 +47,11 @@ public interface SegmentMetadata {
   /** Returns whether reads should try {@code node} last. Never blocks. */
   boolean isSuspect(SegmentNode node);
 
-  /** Returns a number that identifies the file through renames, and grows with each creation. */
-  long getFileId(String path) throws IOException;
+  /**
+   * Returns a number that identifies {@code file} through renames, and grows with each creation.
+   * The file store has just created it at {@code path}.
+   */
+  long getFileId(String path, WritableFile file) throws IOException;
 
   /** Returns the length that a listing would show. */
   long getFileLength(String path) throws IOException;

@@ -79,7 +79,7 @@ final class SegmentWriter implements PipelinedFile {
     try {
       SegmentRequest.Open.Builder open =
           SegmentRequest.Open.newBuilder()
-              .setMarkerId(metadata.getFileId(path))
+              .setMarkerId(metadata.getFileId(path, marker))
               .setMaxLength(maxLength)
               .setCatalogReservation(StorePaths.isCatalogLog(path) ? CATALOG_RESERVATION_BYTES : 0);
       stream.openReplicas(

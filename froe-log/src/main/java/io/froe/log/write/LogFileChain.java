@@ -572,7 +572,8 @@ final class LogFileChain {
         || !isOverdue(sync, nowNanos)
         || standby == null
         || !supplier.canAbandonSync()
-        || (OverloadDetector.hasCommonStall(sync.file()) && supplier.isInferior(standby, sync.file()))
+        || (OverloadDetector.hasCommonStall(sync.file())
+            && supplier.isInferior(standby, sync.file()))
         || !verifyStandby(sync.file(), standby)) {
       return;
     }

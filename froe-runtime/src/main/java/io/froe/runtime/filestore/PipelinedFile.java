@@ -36,7 +36,9 @@ public interface PipelinedFile extends WritableFile {
   /** Returns whether a replica lacks a sync that succeeded at least {@code minLag} ago. */
   boolean hasLaggingReplica(Duration minLag);
 
-  /** Returns whether a sync that no replica has flushed is the oldest, and younger than the limit. */
+  /**
+   * Returns whether a sync that no replica has flushed is the oldest, and younger than the limit.
+   */
   boolean isStalledOnAllReplicas(Duration maxAge);
 
   /** Returns the layout of the replicas that its first sync has left it. */
