@@ -13,8 +13,10 @@ On 400 servers, a rack's 20 seals ended 0.7 to 2.5 s after the crash, and with a
 | Any three replicas prove the tail, and a late proof replaces a copy that has begun | A replica that stalls after its fence costs nothing. It cost 300 ms and a copy, which has seven successive NameNode calls |
 | A closed segment's tail stays in place | No copy for a writer that has closed its log |
 | The read lease counts from the fence's responses | The two reads of headers and links are off the critical path |
-| A fence request holds no thread | 400 seals beside a silent node take one round trip after their renames |
+| A fence request holds no thread, and up to 1,024 seals run at once | Not measured by itself. With the listing, 400 simulated seals beside a silent node take one round trip after their renames |
 | `declare-lost` reads the registry concurrently, and each declaration once | Not measured |
+
+With NameNode responses of 400 ms on real processes, a log of 574 files was sealed 18.8 s after the suspicion, and healed in 23.9 s. Now one of 617 files is sealed after 0.93 s, and heals in 1.3 s. Each is one run on three cores; the second also has the rename in one call, and the faster mirror.
 
 The rules of models A, C and L are unchanged: the listing follows the rename, a length is read after the fence, and a tail stays in place only on three nodes that have noted it.
 
@@ -33,5 +35,5 @@ The seal no longer notices that a closed segment has no readable replica. It nev
 ## What still stands in the way
 
 - The read lease of 220 ms, after one catalog sync, two NameNode calls and the fence.
-- If a replica is dead and another lacks the last sync, the tail is copied, in seven more calls.
+- If a replica is dead and another lacks the last sync, the tail is copied, in about seven more calls.
 - A closed file that is an HDFS file, such as a repaired segment, adds two successive calls.
