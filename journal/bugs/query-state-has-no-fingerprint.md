@@ -10,4 +10,4 @@
 
 **Test.** `PlanFingerprintTest`, and `QueryApiTest.serversRefuseTheTokensAndRequestsOfAnotherPlan`.
 
-**Cost.** Ten bytes and one pass over the plan for each page. While servers of 97f906be and of this build run together, a query that needs both gets `UNAVAILABLE`, and a query that loses its server cannot resume on the other build.
+**Cost.** Ten bytes and one pass over the plan for each page. Until finalization, queries [use the pages and tokens of 97f906be](version-5-had-two-meanings.md) instead.

@@ -50,6 +50,8 @@ final class InMemoryTable {
   int rowsPerPage = 2;
 
   /** Has the families m and s, of which s is an aggregate family. */
+  private boolean isPreviousDialect;
+
   InMemoryTable(String... keyFieldNames) {
     table.addFamiliesBuilder().setId(1).setName("m");
     table
@@ -107,6 +109,10 @@ final class InMemoryTable {
         .put(micros, value);
   }
 
+  void usePreviousDialect() {
+    isPreviousDialect = true;
+  }
+
   QueryPlan compileQuery(String text, Map<String, Value> parameters) {
     return compiler.compileQuery(
         BoundQuery.newBuilder()
@@ -115,6 +121,7 @@ final class InMemoryTable {
             .setCurrentMicros(CURRENT_MICROS)
             .setTable(table)
             .build(),
+        isPreviousDialect,
         createMeter());
   }
 

@@ -221,7 +221,7 @@ final class BackupCopierTest {
 
   @Test
   void writesAVersionThatReleasesRefuse() throws IOException {
-    assertThat(copier.readManifest("monday").getFormatVersion()).isEqualTo(2);
+    assertThat(copier.readManifest("monday").getFormatVersion()).isEqualTo(3);
   }
 
   @Test

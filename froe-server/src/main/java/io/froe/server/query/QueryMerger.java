@@ -72,7 +72,11 @@ final class QueryMerger {
     this.request = request;
     this.meter = meter;
     limits.renewDeadline();
-    QueryPlan plan = context.compiler().compileQuery(unplannedQuery, meter);
+    QueryPlan plan =
+        context
+            .compiler()
+            .compileQuery(
+                unplannedQuery, request.isPreviousDialect(environment.getClusterVersion()), meter);
     ResultSetMetadata metadata = ApiTypes.describeColumns(plan.columns(), meter);
     request.checkMetadata(metadata);
     environment.reachProbe("query.planned");

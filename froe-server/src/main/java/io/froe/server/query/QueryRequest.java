@@ -16,6 +16,7 @@ import io.froe.protocol.BoundQuery;
 import io.froe.protocol.KeyInterval;
 import io.froe.protocol.PreparedQuery;
 import io.froe.protocol.QueryResumeToken;
+import io.froe.runtime.ClusterVersion;
 import io.froe.sql.api.ApiTypes;
 import io.froe.sql.plan.QueryPlan;
 import io.froe.sql.value.QueryException;
@@ -65,12 +66,21 @@ final class QueryRequest {
         .forEach((name, value) -> hasher.putUnencodedChars(name).putBytes(value.toByteArray()));
     queryHash = hasher.hash().asLong();
     checkRequest(
-        token.getPlanFingerprint() == 0 || token.getQueryHash() == queryHash,
+        !isResumed()
+            || queryHash
+                == (token.getPlanFingerprint() == 0
+                    ? token.getPreviousQueryHash()
+                    : token.getQueryHash()),
         "resume_token belongs to another query or to other parameters");
   }
 
   boolean isResumed() {
     return !message.getResumeToken().isEmpty();
+  }
+
+  /** A resumed query keeps its dialect through a finalization. */
+  boolean isPreviousDialect(ClusterVersion version) {
+    return isResumed() ? token.getPlanFingerprint() == 0 : !version.isFinalized();
   }
 
   boolean needsMetadata() {
@@ -129,8 +139,10 @@ final class QueryRequest {
   }
 
   QueryResumeToken.Builder startToken(BoundQuery query) {
-    return QueryResumeToken.newBuilder()
-        .setQueryHash(queryHash)
+    QueryResumeToken.Builder builder = QueryResumeToken.newBuilder();
+    return (query.getPlanFingerprint() == 0
+            ? builder.setPreviousQueryHash(queryHash)
+            : builder.setQueryHash(queryHash))
         .setPlanFingerprint(query.getPlanFingerprint())
         .setCurrentMicros(query.getCurrentMicros())
         .setTable(query.getTable());

@@ -168,7 +168,10 @@ public final class QueryService {
         .thenApplyAsync(
             query -> {
               limits.renewDeadline();
-              return context.compiler().describeQuery(query, meter);
+              return context
+                  .compiler()
+                  .describeQuery(
+                      query, !context.environment().getClusterVersion().isFinalized(), meter);
             },
             limits.getExecutor());
   }

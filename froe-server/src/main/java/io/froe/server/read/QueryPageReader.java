@@ -69,7 +69,11 @@ final class QueryPageReader implements QueryMeter.Limits {
     try {
       long startNanos = environment.getMonotonicNanos();
       QueryMeter meter = new QueryMeter(this);
-      QueryPlan plan = compiler.compileQuery(request.getQuery(), meter);
+      QueryPlan plan =
+          compiler.compileQuery(
+              request.getQuery(),
+              /* isPreviousDialect= */ request.getQuery().getPlanFingerprint() == 0,
+              meter);
       if (plan.scan() == null) {
         throw InvalidRequestException.formatInvalidArgument("the query reads no table");
       }

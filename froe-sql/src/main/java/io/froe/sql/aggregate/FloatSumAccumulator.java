@@ -46,15 +46,26 @@ final class FloatSumAccumulator implements Accumulator {
   @Override
   public void writeState(ValueWriter writer) {
     writer.writeLong(count);
-    writer.writeDouble(sum);
-    writer.writeDouble(scaledSum);
+    if (writer.isPreviousDialect()) {
+      // The total, which may overflow, and whether an input is not finite.
+      writer.writeDouble(scaledSum == 0 ? sum : (scaledSum + sum / SCALE) * SCALE);
+      writer.writeLong(Double.isFinite(scaledSum) ? 0 : 1);
+    } else {
+      writer.writeDouble(sum);
+      writer.writeDouble(scaledSum);
+    }
   }
 
   @Override
   public void mergeState(ValueReader reader) throws IOException {
     count += reader.readLong();
-    addToSum(reader.readDouble());
-    scaledSum += reader.readDouble();
+    double addend = reader.readDouble();
+    addToSum(addend);
+    if (!reader.isPreviousDialect()) {
+      scaledSum += reader.readDouble();
+    } else if (reader.readLong() == 0 && !Double.isFinite(addend)) {
+      throw createOverflowError();
+    }
   }
 
   @Override
@@ -68,9 +79,13 @@ final class FloatSumAccumulator implements Accumulator {
     }
     double scaledResult = (scaledSum + sum / SCALE) / divisor;
     if (Double.isFinite(scaledResult) && !Double.isFinite(scaledResult * SCALE)) {
-      throw QueryException.createEvaluationError("the sum is outside the range of FLOAT64");
+      throw createOverflowError();
     }
     return scaledResult * SCALE;
+  }
+
+  private static QueryException createOverflowError() {
+    return QueryException.createEvaluationError("the sum is outside the range of FLOAT64");
   }
 
   private void addToSum(double value) {

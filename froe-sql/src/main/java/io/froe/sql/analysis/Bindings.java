@@ -9,10 +9,12 @@ import java.util.Map;
  *
  * @param parameters by lower-case name
  * @param hasValues false while the query is only prepared, and all parameters are NULL
+ * @param isPreviousDialect names and literals are resolved as at cluster version 5
  */
 public record Bindings(
     TableDescriptor table,
     Map<String, Constant> parameters,
     boolean hasValues,
     long currentMicros,
-    boolean allowsInvalidKeys) {}
+    boolean allowsInvalidKeys,
+    boolean isPreviousDialect) {}

@@ -4,6 +4,7 @@ import static io.froe.sql.value.SqlType.BYTES;
 import static io.froe.sql.value.SqlType.FLOAT32;
 import static io.froe.sql.value.SqlType.STRING;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
 import io.froe.sql.function.Casts;
 import io.froe.sql.function.CollectionFunctions;
@@ -37,10 +38,16 @@ final class CallResolver {
 
   private static final int MAX_LISTED_TYPE_COUNT = 10;
 
-  private final QueryMeter meter;
+  /** The previous dialect has no overloads of these for FLOAT32. */
+  private static final ImmutableSet<String> WIDENING_FUNCTIONS =
+      ImmutableSet.of("+", "-", "ABS", "SIGN");
 
-  CallResolver(QueryMeter meter) {
+  private final QueryMeter meter;
+  private final boolean isPreviousDialect;
+
+  CallResolver(QueryMeter meter, boolean isPreviousDialect) {
     this.meter = meter;
+    this.isPreviousDialect = isPreviousDialect;
   }
 
   Expression resolveCall(String name, List<Expression> arguments, Position position) {
@@ -51,15 +58,20 @@ final class CallResolver {
   Expression resolveCall(
       String name, List<Expression> arguments, IntPredicate isLiteral, Position position) {
     boolean hasFloat32 =
-        arguments.stream()
-            .map(Expression::type)
-            .anyMatch(type -> type.equals(FLOAT32) || type.equals(SqlType.createArray(FLOAT32)));
+        !isPreviousDialect
+            && arguments.stream()
+                .map(Expression::type)
+                .anyMatch(
+                    type -> type.equals(FLOAT32) || type.equals(SqlType.createArray(FLOAT32)));
     List<SqlType> types = new ArrayList<>();
     for (Expression argument : arguments) {
       types.add(
           hasFloat32 && isLiteral.test(types.size())
               ? getLiteralType((Constant) argument)
               : getArgumentType(argument));
+    }
+    if (isPreviousDialect && WIDENING_FUNCTIONS.contains(name) && types.equals(List.of(FLOAT32))) {
+      types.set(0, SqlType.FLOAT64);
     }
     Overload overload = FunctionCatalog.findOverload(name, types);
     if (overload == null) {

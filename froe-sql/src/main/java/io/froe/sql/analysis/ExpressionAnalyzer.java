@@ -50,7 +50,7 @@ final class ExpressionAnalyzer {
   ExpressionAnalyzer(Bindings bindings, QueryMeter meter) {
     this.bindings = bindings;
     this.meter = meter;
-    calls = new CallResolver(meter);
+    calls = new CallResolver(meter, bindings.isPreviousDialect());
   }
 
   /** Returns an expression, possibly with aggregates, whose type a column can have. */

@@ -85,8 +85,11 @@ public final class QueryAnalyzer {
             .createError("the query exceeds maxOperatorCount=" + MAX_OPERATOR_COUNT);
       }
     }
-    return new SelectAnalyzer(query, new Scope(symbols, null), expressions, operators)
-        .analyzeClauses();
+    return new SelectAnalyzer(query, createScope(symbols), expressions, operators).analyzeClauses();
+  }
+
+  private Scope createScope(List<Scope.Symbol> symbols) {
+    return new Scope(symbols, null, bindings.isPreviousDialect());
   }
 
   private List<SqlType.Field> addUnpack(List<SqlType.Field> columns, Position position) {
@@ -110,7 +113,7 @@ public final class QueryAnalyzer {
     Position position = unnest.array().position();
     Expression array =
         ExpressionAnalyzer.refuseAggregates(
-            expressions.analyzeValue(unnest.array(), new Scope(symbols, null)), "UNNEST");
+            expressions.analyzeValue(unnest.array(), createScope(symbols)), "UNNEST");
     if (array.type().kind() != Kind.ARRAY) {
       throw position.createError(
           "UNNEST has the type "
@@ -120,7 +123,7 @@ public final class QueryAnalyzer {
     operators.add(new Unnest(array, unnest.isOuter()));
     SqlType elementType = array.type().getElementType();
     Column element = new Column(elementType, columnCount++, unnest.alias(), position);
-    boolean isStruct = elementType.kind() == Kind.STRUCT;
+    boolean isStruct = elementType.kind() == Kind.STRUCT && !bindings.isPreviousDialect();
     symbols.add(
         new Scope.Symbol(
             "",

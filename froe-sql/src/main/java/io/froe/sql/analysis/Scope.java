@@ -15,10 +15,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The names that an expression can use. They hide those of {@code parent}. */
-record Scope(List<Symbol> symbols, @Nullable Scope parent) {
+record Scope(List<Symbol> symbols, @Nullable Scope parent, boolean isPreviousDialect) {
   static final Scope EMPTY = new Scope(List.of(), null);
 
   private static final int MAX_SUGGESTION_COUNT = 20;
+
+  Scope(List<Symbol> symbols, @Nullable Scope parent) {
+    this(symbols, parent, parent != null && parent.isPreviousDialect);
+  }
 
   /** How a symbol takes part in lookups and in {@code *}. */
   enum Role {
@@ -60,7 +64,7 @@ record Scope(List<Symbol> symbols, @Nullable Scope parent) {
 
   /** Letter case matters only if one scope has {@code name} in this and in another spelling. */
   @Nullable Symbol findSymbol(String name, Position position) {
-    boolean isCaseSensitive = hasSeveralSpellings(name);
+    boolean isCaseSensitive = !isPreviousDialect && hasSeveralSpellings(name);
     for (Scope scope = this; scope != null; scope = scope.parent) {
       List<Symbol> matches =
           scope.symbols.stream()
@@ -106,7 +110,9 @@ record Scope(List<Symbol> symbols, @Nullable Scope parent) {
 
   /** Returns the columns of the source {@code qualifier}. */
   Scope selectSource(String qualifier) {
-    boolean hasExactMatch = streamSymbols().anyMatch(symbol -> symbol.qualifier.equals(qualifier));
+    boolean hasExactMatch =
+        !isPreviousDialect
+            && streamSymbols().anyMatch(symbol -> symbol.qualifier.equals(qualifier));
     return new Scope(
         streamSymbols()
             .filter(

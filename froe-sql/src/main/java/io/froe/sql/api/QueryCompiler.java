@@ -44,16 +44,23 @@ public final class QueryCompiler {
   }
 
   /** Returns the result columns of {@code query}, whose parameters have only types. */
-  public ResultSetMetadata describeQuery(BoundQuery query, QueryMeter meter) {
+  public ResultSetMetadata describeQuery(
+      BoundQuery query, boolean isPreviousDialect, QueryMeter meter) {
     return ApiTypes.describeColumns(
-        createPlan(query, /* hasValues= */ false, meter).columns(), meter);
+        createPlan(query, /* hasValues= */ false, isPreviousDialect, meter).columns(), meter);
   }
 
   public QueryPlan compileQuery(BoundQuery query, QueryMeter meter) {
-    return createPlan(query, /* hasValues= */ true, meter);
+    return compileQuery(query, /* isPreviousDialect= */ false, meter);
   }
 
-  private QueryPlan createPlan(BoundQuery query, boolean hasValues, QueryMeter meter) {
+  /** See {@link QueryPlan#isPreviousDialect}. */
+  public QueryPlan compileQuery(BoundQuery query, boolean isPreviousDialect, QueryMeter meter) {
+    return createPlan(query, /* hasValues= */ true, isPreviousDialect, meter);
+  }
+
+  private QueryPlan createPlan(
+      BoundQuery query, boolean hasValues, boolean isPreviousDialect, QueryMeter meter) {
     Ast.Statement statement = parseStatement(query.getText(), meter);
     meter.retainBytes((long) PLAN_BYTES_PER_CHARACTER * query.getText().length());
     Map<String, Constant> parameters = new HashMap<>();
@@ -77,10 +84,12 @@ public final class QueryCompiler {
                     parameters,
                     hasValues,
                     query.getCurrentMicros(),
-                    query.getAllowsInvalidKeys()),
+                    query.getAllowsInvalidKeys(),
+                    isPreviousDialect),
                 meter),
             meter);
-    return statement.isExplain() ? PlanPrinter.explainPlan(plan, meter) : plan;
+    return (statement.isExplain() ? PlanPrinter.explainPlan(plan, meter) : plan)
+        .withDialect(isPreviousDialect);
   }
 
   private Ast.Statement parseStatement(String text, QueryMeter meter) {

@@ -43,9 +43,9 @@ public final class MergeExecution {
   /** Returns false if no further page can change the result. */
   public boolean addPage(ByteString page) throws IOException {
     long temporaryBytes = meter.getTemporaryBytes();
-    ValueReader reader = new ValueReader(page, meter);
+    ValueReader reader = new ValueReader(page, meter, plan.isPreviousDialect());
     // An owner of a build without fingerprints has ignored the one in the request.
-    if (!startsWithFingerprint(reader)) {
+    if (!plan.isPreviousDialect() && !startsWithFingerprint(reader)) {
       throw PlanFingerprint.createMismatchError();
     }
     long readerTemporaryBytes = meter.getTemporaryBytes();
@@ -72,7 +72,7 @@ public final class MergeExecution {
 
   /** Returns the state from which another execution of the plan can take the remaining pages. */
   public ByteString createCheckpoint() {
-    ValueWriter writer = new ValueWriter(meter);
+    ValueWriter writer = new ValueWriter(meter, plan.isPreviousDialect());
     stages.forEach(stage -> stage.writeState(writer));
     ByteString checkpoint = writer.finishOutput();
     meter.retainBytes(-checkpoint.size());
@@ -80,7 +80,7 @@ public final class MergeExecution {
   }
 
   public void restoreCheckpoint(ByteString checkpoint) throws IOException {
-    ValueReader reader = new ValueReader(checkpoint, meter);
+    ValueReader reader = new ValueReader(checkpoint, meter, plan.isPreviousDialect());
     for (Stage stage : stages) {
       stage.mergeState(reader);
     }

@@ -35,8 +35,10 @@ public final class PageExecution {
             ? new RowCoalescer(scan, rowBuilder, !plan.needsOrderedPages(), this::processRow)
             : null;
     planFingerprint = PlanFingerprint.computeFingerprint(plan, meter);
-    writer = new ValueWriter(meter);
-    writer.writeLong(planFingerprint);
+    writer = new ValueWriter(meter, plan.isPreviousDialect());
+    if (!plan.isPreviousDialect()) {
+      writer.writeLong(planFingerprint);
+    }
     // Only the merging server knows which rows an OFFSET skips.
     List<Operator> operators =
         plan.ownerOperators().stream()

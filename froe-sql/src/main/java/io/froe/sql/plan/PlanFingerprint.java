@@ -36,8 +36,14 @@ public final class PlanFingerprint {
     this.meter = meter;
   }
 
-  /** It omits the key intervals, since any superset of the matching keys gives the same result. */
+  /**
+   * It omits the key intervals, since any superset of the matching keys gives the same result. It
+   * is 0 in the previous dialect.
+   */
   public static long computeFingerprint(QueryPlan plan, QueryMeter meter) {
+    if (plan.isPreviousDialect()) {
+      return 0;
+    }
     PlanFingerprint fingerprint = new PlanFingerprint(meter);
     Hasher hasher = fingerprint.hasher.putInt(ENGINE_REVISION);
     TableScan scan = plan.scan();

@@ -11,12 +11,28 @@ import org.jspecify.annotations.Nullable;
 /**
  * An executable query. Owners apply {@code ownerOperators} to each page of the scan. If the last of
  * those is an aggregate, a sort or a limit, it is also the first of {@code mergeOperators}.
+ *
+ * @param isPreviousDialect the plan, its pages and its checkpoints are those of cluster version 5,
+ *     which has no {@link PlanFingerprint}. Delete its uses in the next release.
  */
 public record QueryPlan(
     @Nullable TableScan scan,
     List<Operator> ownerOperators,
     List<Operator> mergeOperators,
-    List<SqlType.Field> columns) {
+    List<SqlType.Field> columns,
+    boolean isPreviousDialect) {
+  QueryPlan(
+      @Nullable TableScan scan,
+      List<Operator> ownerOperators,
+      List<Operator> mergeOperators,
+      List<SqlType.Field> columns) {
+    this(scan, ownerOperators, mergeOperators, columns, /* isPreviousDialect= */ false);
+  }
+
+  public QueryPlan withDialect(boolean isPrevious) {
+    return new QueryPlan(scan, ownerOperators, mergeOperators, columns, isPrevious);
+  }
+
   public boolean hasPartialAggregate() {
     return Iterables.getLast(ownerOperators, null) instanceof Aggregate;
   }

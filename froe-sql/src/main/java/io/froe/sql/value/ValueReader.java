@@ -18,14 +18,21 @@ public final class ValueReader {
 
   private final CodedInputStream input;
   private final QueryMeter meter;
+  private final boolean isPreviousDialect;
 
-  public ValueReader(ByteString bytes, QueryMeter meter) {
+  public ValueReader(ByteString bytes, QueryMeter meter, boolean isPreviousDialect) {
     meter.allocateBytes(bytes.size());
     input =
         bytes.size() > MAX_COPIED_BYTES
             ? bytes.newCodedInput()
             : CodedInputStream.newInstance(bytes.toByteArray());
     this.meter = meter;
+    this.isPreviousDialect = isPreviousDialect;
+  }
+
+  /** See {@link ValueWriter#isPreviousDialect}. */
+  public boolean isPreviousDialect() {
+    return isPreviousDialect;
   }
 
   public boolean isAtEnd() throws IOException {

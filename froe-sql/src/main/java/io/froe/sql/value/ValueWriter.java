@@ -17,10 +17,17 @@ public final class ValueWriter {
   private final ByteString.Output bytes = ByteString.newOutput();
   private final CodedOutputStream output = CodedOutputStream.newInstance(bytes, BUFFER_BYTES);
   private final QueryMeter meter;
+  private final boolean isPreviousDialect;
 
   /** The output counts as retained memory of {@code meter}. */
-  public ValueWriter(QueryMeter meter) {
+  public ValueWriter(QueryMeter meter, boolean isPreviousDialect) {
     this.meter = meter;
+    this.isPreviousDialect = isPreviousDialect;
+  }
+
+  /** Returns whether states must have the form of cluster version 5. */
+  public boolean isPreviousDialect() {
+    return isPreviousDialect;
   }
 
   public void writeLong(long value) {

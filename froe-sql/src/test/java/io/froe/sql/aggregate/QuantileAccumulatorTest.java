@@ -41,7 +41,8 @@ class QuantileAccumulatorTest {
     for (List<Long> page : Lists.partition(values, 7001)) {
       Accumulator partial = new QuantileAccumulator(INT64, 100, meter);
       page.forEach(partial::addValue);
-      total.mergeState(new ValueReader(serializeState(partial), meter));
+      total.mergeState(
+          new ValueReader(serializeState(partial), meter, /* isPreviousDialect= */ false));
     }
 
     List<?> quantiles = (List<?>) total.getResult();
@@ -56,7 +57,7 @@ class QuantileAccumulatorTest {
   }
 
   private ByteString serializeState(Accumulator accumulator) {
-    ValueWriter writer = new ValueWriter(meter);
+    ValueWriter writer = new ValueWriter(meter, /* isPreviousDialect= */ false);
     accumulator.writeState(writer);
     return writer.finishOutput();
   }

@@ -57,8 +57,6 @@ public record DirectAccess(FroeClient client, boolean scansWithSql) implements T
           .readRow(request.getTableName(), request.getRows().getRowKeys(0))
           .thenApply(row -> row.stream().toList());
     }
-    return scansWithSql && client.getRoutingTable().getClusterVersion().isFinalized()
-        ? SqlScans.readRows(client, request)
-        : client.readRows(request);
+    return scansWithSql ? SqlScans.readRows(client, request) : client.readRows(request);
   }
 }

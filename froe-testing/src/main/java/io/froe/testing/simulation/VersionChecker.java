@@ -24,7 +24,6 @@ final class VersionChecker {
       Pattern.compile(
           String.join(
               "|",
-              "froe.BoundQuery.plan_fingerprint",
               "froe.ScanRequest.returns_split_key",
               "froe.ScanPage.split_key",
               "froe.GetRoutesRequest.accepts_pages",

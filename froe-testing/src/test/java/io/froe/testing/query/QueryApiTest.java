@@ -22,6 +22,7 @@ import io.froe.protocol.KeyInterval;
 import io.froe.protocol.QueryResumeToken;
 import io.froe.protocol.RangeRequest;
 import io.froe.protocol.keys.RowKeySchema;
+import io.froe.protocol.version.PreviousSchema;
 import io.froe.simulation.LinkQuality;
 import io.froe.simulation.Simulation;
 import io.froe.testing.simulation.SimulatedCluster;
@@ -124,36 +125,60 @@ final class QueryApiTest {
       QueryResumeToken token =
           QueryResumeToken.parseFrom(
               callServer(cluster, 0, request).get(0).getResults().getResumeToken());
-      for (long fingerprint : List.of(0L, token.getPlanFingerprint() + 1)) {
-        request.setResumeToken(
-            token.toBuilder().setPlanFingerprint(fingerprint).build().toByteString());
-        assertThatThrownBy(() -> callServer(cluster, 1, request))
-            .hasMessageContainingAll("FAILED_PRECONDITION", "plan_fingerprint");
+      long fingerprint = token.getPlanFingerprint() + 1;
+      request.setResumeToken(
+          token.toBuilder().setPlanFingerprint(fingerprint).build().toByteString());
+      assertThatThrownBy(() -> callServer(cluster, 1, request))
+          .hasMessageContainingAll("FAILED_PRECONDITION", "plan_fingerprint");
 
-        RangeRequest.Builder pageRequest = RangeRequest.newBuilder().setTableName(SampleTable.NAME);
-        pageRequest
-            .getScanBuilder()
-            .addIntervals(KeyInterval.getDefaultInstance())
-            .getQueryBuilder()
-            .setText("SELECT m FROM samples")
-            .setTable(token.getTable())
-            .setPlanFingerprint(fingerprint);
-        assertThatThrownBy(
-                () ->
-                    cluster
-                        .getSimulation()
-                        .await(
-                            cluster
-                                .getServer("server-0")
-                                .getDataAccess()
-                                .join()
-                                .dispatcher()
-                                .executeRequest(
-                                    pageRequest.build(),
-                                    cluster.getProcess("server-0").getMonotonicNanos()
-                                        + Duration.ofSeconds(2).toNanos())))
-            .hasMessageContainingAll("UNAVAILABLE", "plan_fingerprint");
-      }
+      RangeRequest.Builder pageRequest = RangeRequest.newBuilder().setTableName(SampleTable.NAME);
+      pageRequest
+          .getScanBuilder()
+          .addIntervals(KeyInterval.getDefaultInstance())
+          .getQueryBuilder()
+          .setText("SELECT m FROM samples")
+          .setTable(token.getTable())
+          .setPlanFingerprint(fingerprint);
+      assertThatThrownBy(
+              () ->
+                  cluster
+                      .getSimulation()
+                      .await(
+                          cluster
+                              .getServer("server-0")
+                              .getDataAccess()
+                              .join()
+                              .dispatcher()
+                              .executeRequest(
+                                  pageRequest.build(),
+                                  cluster.getProcess("server-0").getMonotonicNanos()
+                                      + Duration.ofSeconds(2).toNanos())))
+          .hasMessageContainingAll("UNAVAILABLE", "plan_fingerprint");
+    }
+  }
+
+  @Test
+  void tokenOfThePreviousVersionOutlastsTheFinalization() throws IOException {
+    try (SimulatedCluster cluster =
+        QueryCluster.startCluster(SimulatedCluster.createBuilder(1).usePreviousVersion())) {
+      ExecuteQueryRequest.Builder request = prepareQuery(cluster, "SELECT m FROM samples");
+      List<ExecuteQueryResponse> responses = callServer(cluster, 0, request);
+      ByteString tokenBytes = responses.get(0).getResults().getResumeToken();
+      QueryResumeToken token = QueryResumeToken.parseFrom(tokenBytes);
+      assertThat(PreviousSchema.findNewFields(token)).isEmpty();
+      assertThat(token.getIsComplete()).isFalse();
+
+      cluster.getAdmin().finalizeVersion();
+
+      assertThat(concatenateRows(callServer(cluster, 1, request.setResumeToken(tokenBytes))))
+          .isEqualTo(concatenateRows(responses.subList(1, responses.size())));
+      assertThatThrownBy(
+              () ->
+                  callServer(
+                      cluster,
+                      1,
+                      prepareQuery(cluster, "SELECT _key FROM samples").setResumeToken(tokenBytes)))
+          .hasMessageContaining("belongs to another query");
     }
   }
 
@@ -326,6 +351,13 @@ final class QueryApiTest {
           .isTrue();
       assertThat(executeQuery(cluster, "SELECT 1")).containsExactly(List.of(1L));
     }
+  }
+
+  private static ByteString concatenateRows(List<ExecuteQueryResponse> responses) {
+    return ByteString.copyFrom(
+        responses.stream()
+            .map(response -> response.getResults().getProtoRowsBatch().getBatchData())
+            .toList());
   }
 
   private static SimulatedCluster startCluster() throws IOException {

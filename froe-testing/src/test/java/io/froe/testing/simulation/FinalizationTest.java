@@ -33,6 +33,7 @@ import io.froe.protocol.version.ProtocolVersion;
 import io.froe.protocol.version.VersionGate;
 import io.froe.runtime.Cancellable;
 import io.froe.runtime.ClusterVersion;
+import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.StorePaths;
 import io.froe.runtime.filestore.WritableFile;
@@ -230,6 +231,26 @@ final class FinalizationTest {
                 .call(AdminServiceGrpc.getGetVersionsMethod(), VersionQuery.getDefaultInstance())
                 .getClusterVersion())
         .isEqualTo(6);
+  }
+
+  @Test
+  void catalogOfVersion4IsNotTakenOverWhileServersRun() throws IOException {
+    store.delete("/catalog/version-5");
+    store.delete("/cluster-version");
+    List<FileEntry> entries = store.listDirectory("/catalog");
+    cluster.getNodeNames().stream()
+        .filter(name -> name.startsWith("coordinator"))
+        .forEach(name -> cluster.getProcess(name).crash());
+
+    cluster.startStoppedNodes();
+    cluster.getSimulation().runFor(Duration.ofSeconds(10));
+    assertThat(store.listDirectory("/catalog"))
+        .extracting(FileEntry::name)
+        .containsExactly(entries.get(0).name());
+
+    cluster.restartAfterPowerLoss();
+    admin.awaitServing();
+    assertThat(store.exists("/catalog/version-5")).isTrue();
   }
 
   @Test

@@ -39,7 +39,7 @@ final class MixedReleaseTest {
                     .call(
                         CoordinatorServiceGrpc.getAllocateIncarnationMethod(),
                         AllocateIncarnationRequest.getDefaultInstance()))
-        .hasMessageContainingAll("FAILED_PRECONDITION", "Froe 0.1.0", "CHANGELOG.md");
+        .hasMessageContainingAll("FAILED_PRECONDITION", "supportedVersions=4", "CHANGELOG.md");
   }
 
   @Test
@@ -62,7 +62,7 @@ final class MixedReleaseTest {
     SimulatedProcess server = cluster.startNode("server-0");
     cluster.runUntil(() -> !server.isAlive());
 
-    assertThat(server.getHaltReason()).contains("Froe 0.1.0", "CHANGELOG.md");
+    assertThat(server.getHaltReason()).contains("clusterVersion=0", "CHANGELOG.md");
     assertThat(cluster.getHdfs().listFiles("/logs")).isEmpty();
   }
 

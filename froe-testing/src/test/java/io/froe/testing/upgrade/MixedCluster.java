@@ -35,7 +35,7 @@ final class MixedCluster implements AutoCloseable {
   private final Thread shutdownHook = new Thread(this::killNodes);
   private final LocalCluster nodes;
 
-  MixedCluster(Class<?> testClass) throws IOException {
+  MixedCluster(Class<?> testClass, boolean usesSegments) throws IOException {
     directory = TestClusters.createDirectory(testClass);
     clusterDirectory = directory.resolve("cluster");
     previousRelease = Path.of(Iterables.getLast(runProgram(List.of("../.ci/build-release"))));
@@ -43,6 +43,7 @@ final class MixedCluster implements AutoCloseable {
     Runtime.getRuntime().addShutdownHook(shutdownHook);
     runPreviousCommand(
         "cluster up --dir DIR --ha --servers 5 --datanodes 6 --racks 3"
+            + (usesSegments ? " --set log.use-segments=true" : "")
             + " --set catalog.snapshot-log-size=16KB --set log.file-size=256KB --base-port "
             + ports.getFirstPort(),
         TestClusters.SMALL_MACHINE_SETTINGS.entrySet().stream()

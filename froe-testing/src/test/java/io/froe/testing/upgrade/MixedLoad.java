@@ -149,7 +149,9 @@ final class MixedLoad implements AutoCloseable {
             cluster.getDirectory(),
             "previous-client",
             ClientTools.createJavaCommand(
-                cluster.getPreviousRelease() + "/lib/*", arguments.toArray(String[]::new)),
+                System.getProperty("froe.client-release", cluster.getPreviousRelease().toString())
+                    + "/lib/*",
+                arguments.toArray(String[]::new)),
             Map.of());
     resources.register(gateway::close);
     gateway.waitForOutput(lines -> Iterables.getLast(lines, "").startsWith("port="));

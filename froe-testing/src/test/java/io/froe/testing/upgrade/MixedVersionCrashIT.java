@@ -9,7 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Kills servers together with the active coordinator, so that each release recovers the other. */
 @Tag("full")
@@ -25,9 +26,10 @@ final class MixedVersionCrashIT {
           "zookeeper-0",
           "journalnode-0");
 
-  @Test
-  void losesNoWrite() throws IOException {
-    try (MixedCluster cluster = new MixedCluster(MixedVersionCrashIT.class);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void losesNoWrite(boolean usesSegments) throws IOException {
+    try (MixedCluster cluster = new MixedCluster(MixedVersionCrashIT.class, usesSegments);
         MixedLoad load = new MixedLoad(cluster)) {
       // As after a failed step, which the next run must resume.
       cluster.getLauncher().killNode("zookeeper-0");

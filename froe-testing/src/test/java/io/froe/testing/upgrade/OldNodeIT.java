@@ -32,12 +32,12 @@ final class OldNodeIT {
 
   @Test
   void blocksFinalizationAndIsRefusedAfterIt() throws IOException {
-    cluster = new MixedCluster(OldNodeIT.class);
+    cluster = new MixedCluster(OldNodeIT.class, /* usesSegments= */ false);
     launcher = cluster.getLauncher();
     VersionClient versions =
         new VersionClient(launcher.getAdminClient(), LocalCluster.START_TIMEOUT);
     assertThatThrownBy(() -> versions.finalizeVersion(List.of()))
-        .hasMessageContainingAll("FAILED_PRECONDITION", "supportedVersions=4-5");
+        .hasMessageContainingAll("FAILED_PRECONDITION", "can finalize only clusterVersion=5");
     restartAsUpgraded(
         launcher.getNodes().stream()
             .filter(node -> node.role() != Role.ZOOKEEPER)

@@ -11,6 +11,7 @@ import com.google.common.base.Splitter;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
 import io.froe.cli.Main;
+import io.froe.cli.admin.VersionClient;
 import io.froe.cli.cluster.ClusterSpec;
 import io.froe.cli.cluster.LocalCluster;
 import io.froe.rpc.server.GrpcTransport;
@@ -81,6 +82,10 @@ final class ReleaseDataIT {
       verifySavedTables();
     }
     runCommand("admin check");
+    VersionClient versions =
+        new VersionClient(cluster.getAdminClient(), LocalCluster.START_TIMEOUT);
+    assertThat(versions.fetchVersions().getClusterVersion())
+        .isEqualTo(archive.endsWith("0a955337.zip") ? 6 : 5);
   }
 
   private void verifySavedTables() throws IOException {

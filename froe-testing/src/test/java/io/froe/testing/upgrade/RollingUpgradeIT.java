@@ -4,8 +4,13 @@ import static io.froe.runtime.Failures.joinFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.bigtable.v2.BigtableGrpc;
+import com.google.bigtable.v2.ExecuteQueryRequest;
+import com.google.bigtable.v2.ExecuteQueryResponse;
+import com.google.bigtable.v2.ProtoRows;
 import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.bigtable.v2.Row;
+import com.google.bigtable.v2.Value;
+import com.google.common.collect.ImmutableList;
 import io.froe.client.FroeClient;
 import io.froe.rpc.server.GrpcTransport;
 import io.froe.runtime.Settings;
@@ -41,7 +46,7 @@ final class RollingUpgradeIT {
 
   @Test
   void failsNoRequest() throws IOException {
-    cluster = new MixedCluster(RollingUpgradeIT.class);
+    cluster = new MixedCluster(RollingUpgradeIT.class, Boolean.getBoolean("froe.use-segments"));
     client = FroeClient.create(cluster.getLauncher().getServerEndpoints());
     cluster.runCommand(IncrementLoad.CREATE_COMMAND);
     try (MixedLoad load = new MixedLoad(cluster);
@@ -59,6 +64,7 @@ final class RollingUpgradeIT {
       List<Row> expectedSamples = readRows("samples");
       List<Row> expectedTelemetry = readRows("telemetry");
       changeLoadedTable("mixed", /* rangeIndex= */ 0);
+      verifyMixedQuery(expectedTelemetry);
       load.awaitProgress();
 
       cluster.rollBackNodes(FIRST_HALF);
@@ -143,6 +149,35 @@ final class RollingUpgradeIT {
             "admin compact --table TABLE",
             "backup create TABLE " + name)) {
       cluster.runCommand(commandLine.replace("TABLE", MixedLoad.TABLE_ID));
+    }
+  }
+
+  /** Each release merges partial aggregates of both. */
+  private void verifyMixedQuery(List<Row> rows) throws IOException {
+    cluster.runCommand("admin move --table telemetry --server server-0 --key device-00");
+    cluster.runCommand("admin move --table telemetry --server server-1 --key device-20");
+    @SuppressWarnings("deprecation") // Needs no PrepareQuery.
+    ExecuteQueryRequest request =
+        ExecuteQueryRequest.newBuilder()
+            .setInstanceName("projects/froe/instances/froe")
+            .setQuery("SELECT SUM(LENGTH(_key) / 2) FROM telemetry")
+            .build();
+    double expectedSum = rows.stream().mapToDouble(row -> row.getKey().size() / 2.0).sum();
+    try (GrpcTransport transport = GrpcTransport.create(Settings.DEFAULTS)) {
+      for (String server : List.of("server-0", "server-1")) {
+        ProtoRows.Builder result = ProtoRows.newBuilder();
+        for (ExecuteQueryResponse response :
+            ImmutableList.copyOf(
+                BigtableGrpc.newBlockingStub(
+                        transport.getChannel(cluster.getLauncher().getNode(server).getEndpoint()))
+                    .executeQuery(request))) {
+          result.mergeFrom(response.getResults().getProtoRowsBatch().getBatchData());
+        }
+        assertThat(result.getValuesList())
+            .as(server)
+            .extracting(Value::getFloatValue)
+            .containsExactly(expectedSum);
+      }
     }
   }
 
