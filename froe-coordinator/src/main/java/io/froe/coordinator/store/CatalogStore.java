@@ -166,6 +166,9 @@ public final class CatalogStore {
                     Environment.submitTask(
                         executor, () -> createWriter(stagedPath, directory, loop)));
     loop.addStopListener(() -> newWriter.thenAccept(LogWriter::close));
+    MirrorWriter mirror =
+        new MirrorWriter(environment, settings, fileStore, mirrorExecutor, directory);
+    mayStageLog.runAfterBoth(isRenamed, () -> mirror.openLog(loop));
     // Creation overlaps the load, unless each retry would leave one more empty log to seal.
     if (!hasLoadFailed) {
       mayStageLog.complete(null);
@@ -190,7 +193,7 @@ public final class CatalogStore {
     UnsupportedVersionException.checkVersion(snapshot.catalog.getClusterVersion());
     evidence.checkComplete(snapshot.catalog);
     long routingIndex = snapshot.catalog.getRoutingHistory().getLastChangeIndex();
-    long unmirroredIndex = evidence.isMirrored(routingIndex) ? 0 : routingIndex;
+    mirror.requireIndex(evidence.isMirrored(routingIndex) ? 0 : routingIndex);
     hasLoadFailed = false;
     mayStageLog.complete(null);
     environment.reachProbe("catalog.takeover-loaded");
@@ -257,8 +260,7 @@ public final class CatalogStore {
         new CatalogFiles(directory, extents),
         new SnapshotWriter(
             environment, settings, fileStore, executor, directory, writer, inheritedBytes),
-        new MirrorWriter(
-            environment, settings, fileStore, mirrorExecutor, directory, unmirroredIndex));
+        mirror);
   }
 
   /** Takes one round trip, unless the catalog is new or the namespace has been restored. */

@@ -32,6 +32,9 @@ final class MirrorLogWriter {
   /** During a stall of the mirror, a state replaces the log's content after this many records. */
   private static final int MAX_RECORD_COUNT = 100_000;
 
+  /** The takeover of an old copy of the catalog repeats a term, and must spare that term's logs. */
+  private static final long RANDOM_NUMBER_COUNT = 1_000_000_000;
+
   /** The progress of one log. A restore reaches each index once the log is synced up to it. */
   private static final class OpenLog {
     final MirrorLog log;
@@ -59,7 +62,7 @@ final class MirrorLogWriter {
   private Set<String> unhealthyNodes = ImmutableSet.of();
   private @Nullable OpenLog current;
   private boolean isStarted;
-  private long nextLogNumber;
+  private long logCount;
   // Whether a restore by any release that accepts the mirror also reads the logs.
   private boolean isMirrorFinalized;
   // The end of the mirror's files: in this term or an earlier one, and in this term.
@@ -161,7 +164,11 @@ final class MirrorLogWriter {
   }
 
   private void createLog(EventLoop loop) {
-    LogId id = new LogId(directory.term(), nextLogNumber++);
+    LogId id =
+        new LogId(
+            directory.term(),
+            logCount++ * RANDOM_NUMBER_COUNT
+                + Math.floorMod(environment.nextRandomLong(), RANDOM_NUMBER_COUNT));
     CompletableFuture<Void> fence = new CompletableFuture<>();
     CompletableFuture<MirrorLog> creation =
         Environment.submitTask(

@@ -41,7 +41,7 @@ final class MirrorLogs {
   /** Starts the name of an empty directory, which proves that its log has that index. */
   private static final String END_PREFIX = "end-";
 
-  /** {@code number} counts the logs of {@code term}. */
+  /** {@code number} grows with each log of {@code term}. */
   record LogId(long term, long number) {
     String getPath() {
       return ROOT + "/v1-" + term + "-" + number;

@@ -57,6 +57,9 @@ final class MirrorWriter {
   /** The interval of further attempts while no caller or publication waits for a write. */
   private static final Duration BACKGROUND_HEDGE_DELAY = Duration.ofSeconds(2);
 
+  /** The attempts without that interval for a publication, which the log will probably release. */
+  private static final int ATTEMPT_COUNT_BESIDE_LOG = 3;
+
   private static final int MAX_PENDING_RECORD_COUNT = 100_000;
   private static final int MAX_RECORD_FILE_COUNT = 500;
   private static final int MAX_MEASURED_ENTRY_COUNT = 10_000;
@@ -111,16 +114,12 @@ final class MirrorWriter {
 
   private CompletableFuture<Void> pause = CompletableFuture.completedFuture(null);
 
-  /** {@code requiredIndex} is that of an earlier term's record which the mirror may lack, or 0. */
   MirrorWriter(
       Environment environment,
       Settings settings,
       FileStore fileStore,
       Executor executor,
-      CatalogDirectory directory,
-      long requiredIndex) {
-    this.requiredIndex = requiredIndex;
-    urgentIndex = requiredIndex;
+      CatalogDirectory directory) {
     progressNanos = environment.getMonotonicNanos();
     this.environment = environment;
     this.fileStore = fileStore;
@@ -137,7 +136,7 @@ final class MirrorWriter {
     loop.execute(() -> logWriter.openLog(loop));
   }
 
-  /** Sets the constructor's {@code requiredIndex}, before {@link #startTerm}. */
+  /** Names an earlier term's record that the mirror may lack, or 0. Precedes {@link #startTerm}. */
   void requireIndex(long index) {
     requiredIndex = index;
     urgentIndex = index;
@@ -310,21 +309,24 @@ final class MirrorWriter {
               if (write.hasEnded) {
                 return;
               }
-              boolean isDue =
-                  awaitedIndex > mirroredIndex
-                      || !publications.isEmpty()
-                      || (urgentIndex > mirroredIndex
-                          && getStallDuration()
-                                  .compareTo(
-                                      BACKGROUND_HEDGE_DELAY.multipliedBy(
-                                          write.runningAttemptCount))
-                              >= 0);
-              if (isDue && write.runningAttemptCount < MAX_ATTEMPT_COUNT) {
+              if (needsHedge(write)) {
                 environment.reachProbe("catalog.mirror-write-hedged");
                 startAttempt(log, write);
               }
               scheduleHedge(log, write);
             });
+  }
+
+  private boolean needsHedge(FileWrite write) {
+    int attemptCount = write.runningAttemptCount;
+    if (urgentIndex <= mirroredIndex || attemptCount >= MAX_ATTEMPT_COUNT) {
+      return false;
+    }
+    boolean expectsLog =
+        environment.getClusterVersion().isFinalized() && attemptCount >= ATTEMPT_COUNT_BESIDE_LOG;
+    return awaitedIndex > mirroredIndex
+        || (!publications.isEmpty() && !expectsLog)
+        || getStallDuration().compareTo(BACKGROUND_HEDGE_DELAY.multipliedBy(attemptCount)) >= 0;
   }
 
   private void endAttempt(CatalogLog log, FileWrite write, boolean isWritten) {

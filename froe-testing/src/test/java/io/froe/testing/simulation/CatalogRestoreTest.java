@@ -432,6 +432,19 @@ final class CatalogRestoreTest {
   }
 
   @Test
+  void createsTheMirrorLogDuringTheTakeover() throws IOException {
+    List<FileEntry> earlierLogs = store.listDirectory("/mirror-log");
+    Breakpoint takeover = simulation.addBreakpoint("catalog.takeover-loaded");
+    cluster.awaitActiveCoordinator().crash();
+    cluster.runUntil(takeover::isReached);
+    simulation.runFor(Duration.ofMillis(500));
+
+    assertThat(store.listDirectory("/mirror-log")).hasSize(earlierLogs.size() + 1);
+    takeover.resume();
+    cluster.runUntil(() -> cluster.getHdfs().listFiles("/mirror-log/").size() == 2);
+  }
+
+  @Test
   void logsTheStateIfTheStalledMirrorPrecedesTheRecentRecords() throws IOException {
     stopNodes();
     Cancellable stall = cluster.stallMirror();
