@@ -10,6 +10,6 @@
 
 Counting the reservations in the ratio was tried and dropped. A DataNode's report does not tell them from the blocks that its file system keeps for root, which were 59% of one test machine's disk.
 
-**Test.** `VerdictBuilderTest.namesTheLackOfSpaceForALogFile`.
+**Test.** `VerdictBuilderTest.namesTheLackOfSpaceForALogFile`. On separate processes, the verdict now names all three DataNodes as full.
 
 **Cost.** None. The verdict still does not mention the coordinator's failed trial files; it names the stalled logs and the full disks.
