@@ -487,7 +487,18 @@ public final class Dispatcher implements AutoCloseable {
     return destination != null && destination.isLocal();
   }
 
+  /** Completes at once before finalization: an older owner would wait for the replay too. */
+  CompletableFuture<?> awaitAssignment(RangeRoute route, Duration timeout) {
+    return routingTable.getClusterVersion().isFinalized()
+        ? pollOwner(route, route.getEpoch(), timeout)
+        : CompletableFuture.completedFuture(null);
+  }
+
   CompletableFuture<?> awaitRange(RangeRoute route, Duration timeout) {
+    return pollOwner(route, /* epoch= */ 0, timeout);
+  }
+
+  private CompletableFuture<?> pollOwner(RangeRoute route, long epoch, Duration timeout) {
     Destination destination = findDestination(route.getOwner());
     return destination == null
         ? CompletableFuture.completedFuture(null)
@@ -495,6 +506,7 @@ public final class Dispatcher implements AutoCloseable {
             AwaitRangeRequest.newBuilder()
                 .setTableId(route.getTableId())
                 .setKey(route.getStartKey())
+                .setEpoch(epoch)
                 .setTimeoutMillis((int) timeout.toMillis())
                 .build());
   }

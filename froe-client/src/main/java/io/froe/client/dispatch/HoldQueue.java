@@ -176,7 +176,7 @@ final class HoldQueue {
   }
 
   private static boolean isMoving(HoldTrigger trigger) {
-    return trigger == HoldTrigger.BACKOFF || trigger == HoldTrigger.PAUSE_END;
+    return trigger == HoldTrigger.BACKOFF || trigger == HoldTrigger.ASSIGNMENT || trigger == HoldTrigger.PAUSE_END;
   }
 
   private void addBytes(Operation operation, HoldTrigger trigger, long bytes) {
@@ -207,14 +207,20 @@ final class HoldQueue {
         yield resend.thenRun(timer::cancel);
       }
       case ROUTE_CHANGE -> environment.createDelay(POLL_TIMEOUT);
-      case BACKOFF, SERVER_BACKOFF ->
-          environment.createDelay(
-              Backoff.computeDelay(environment, MIN_BACKOFF, MAX_BACKOFF, retryCount));
+      case BACKOFF, SERVER_BACKOFF -> startBackoff(retryCount);
+      case ASSIGNMENT ->
+          CompletableFuture.allOf(
+              dispatcher.awaitAssignment(route, POLL_TIMEOUT), startBackoff(retryCount));
       // The delay prevents a busy loop with an owner that answers the poll at once.
       case REPLAY_END, PAUSE_END ->
           CompletableFuture.allOf(
               dispatcher.awaitRange(route, POLL_TIMEOUT), environment.createDelay(MIN_BACKOFF));
     };
+  }
+
+  private CompletableFuture<?> startBackoff(int retryCount) {
+    return environment.createDelay(
+        Backoff.computeDelay(environment, MIN_BACKOFF, MAX_BACKOFF, retryCount));
   }
 
   /** The future completes when the write may be sent again; never if its caller is gone. */

@@ -1,5 +1,6 @@
 package io.froe.server.hosting;
 
+import java.time.Duration;
 import com.google.protobuf.ByteString;
 import io.froe.protocol.RangeRequest;
 import io.froe.storage.range.Range;
@@ -41,6 +42,11 @@ public interface RangeHost {
 
   /** Reports that a request waits for the replay of {@code range}. */
   void notifyWaiting(Range range);
+
+  /** Completes once the assignments up to {@code epoch} are applied, or after {@code timeout}. */
+  default CompletableFuture<Void> awaitAssignment(long epoch, Duration timeout) {
+    return CompletableFuture.completedFuture(null);
+  }
 
   /** Returns whether new writes must be refused or delayed. */
   boolean isOverloaded();

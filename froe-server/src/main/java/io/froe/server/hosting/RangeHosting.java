@@ -36,6 +36,7 @@ public final class RangeHosting implements RangeHost {
   private final WriteThrottle throttle;
   private final HeartbeatSender heartbeats;
   private final AssignmentApplier applier;
+  private final AssignmentWaiters assignmentWaiters;
   private CompletableFuture<Void> earlierMessages = CompletableFuture.completedFuture(null);
   private boolean isUpdateQueued;
 
@@ -57,6 +58,7 @@ public final class RangeHosting implements RangeHost {
     this.replayer = replayer;
     this.standbys = standbys;
     eventThread = session.getEventThread();
+    assignmentWaiters = new AssignmentWaiters(environment);
     LogBacklog backlog =
         new LogBacklog(environment, settings, eventThread, context.getLog(), commits);
     scheduler =
@@ -153,6 +155,11 @@ public final class RangeHosting implements RangeHost {
   }
 
   @Override
+  public CompletableFuture<Void> awaitAssignment(long epoch, Duration timeout) {
+    return assignmentWaiters.awaitEpoch(epoch, timeout);
+  }
+
+  @Override
   public boolean isOverloaded() {
     return throttle.isOverloaded();
   }
@@ -187,6 +194,7 @@ public final class RangeHosting implements RangeHost {
     }
     context.setBackupStartMicros(message.getBackupStartMicrosMap());
     CompletableFuture<Void> schemaChange = applier.applyMessage(message);
+    assignmentWaiters.applyMessage(message);
     if (message.hasRouting()) {
       routingListener.accept(message.getRouting());
     }

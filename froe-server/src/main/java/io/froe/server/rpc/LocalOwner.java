@@ -102,6 +102,11 @@ public final class LocalOwner implements OwnerConnection {
   @Override
   public CompletableFuture<AwaitRangeResponse> awaitRange(AwaitRangeRequest request) {
     AwaitRangeResponse response = AwaitRangeResponse.getDefaultInstance();
+    long millis = Math.min(Integer.toUnsignedLong(request.getTimeoutMillis()), MAX_AWAIT_MILLIS);
+    if (request.getEpoch() != 0) {
+      return host.awaitAssignment(request.getEpoch(), Duration.ofMillis(millis))
+          .thenApply(unused -> response);
+    }
     Range range = host.findRange(request.getTableId(), request.getKey());
     CompletableFuture<Void> readiness = range == null ? null : range.awaitReady();
     if (range == null || readiness == null || readiness.isDone()) {
@@ -109,7 +114,6 @@ public final class LocalOwner implements OwnerConnection {
     }
     environment.reachProbe("api.await-recovering-range");
     host.notifyWaiting(range);
-    long millis = Math.min(Integer.toUnsignedLong(request.getTimeoutMillis()), MAX_AWAIT_MILLIS);
     return CompletableFuture.anyOf(
             readiness,
             host.getRangeContext().getEarlyWriteLimits().awaitRelease(),

@@ -228,7 +228,7 @@ public final class OperationStateMachine {
     return switch (rejection.getReason()) {
       case AWAITING_REPLAY ->
           rejection.getIsWritePaused() ? HoldTrigger.PAUSE_END : HoldTrigger.REPLAY_END;
-      case WRONG_OWNER -> HoldTrigger.BACKOFF;
+      case WRONG_OWNER -> HoldTrigger.ASSIGNMENT;
       default -> rejection.hasDeferral() ? HoldTrigger.DEFERRAL : HoldTrigger.SERVER_BACKOFF;
     };
   }

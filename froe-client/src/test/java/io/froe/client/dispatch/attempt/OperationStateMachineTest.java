@@ -39,7 +39,7 @@ final class OperationStateMachineTest {
   @Test
   void sendsNoAttemptAfterACancellation() {
     assertThat(rejectAttempt(/* nowNanos= */ 0, /* expiryNanos= */ 100, WRONG_OWNER))
-        .isEqualTo(new Hold(HoldTrigger.BACKOFF));
+        .isEqualTo(new Hold(HoldTrigger.ASSIGNMENT));
 
     Failure failure = requireNonNull(write.markFailedIfIdle(Code.CANCELLED_VALUE, ""));
 
