@@ -6,6 +6,8 @@
 
 **Cause.** `RelayedCall` reserves 8 MiB for the life of each stream, and a client's shared streams do not end. `FailoverConnection` keeps a relay that refuses streams, because its unary probe succeeds. A refused stream cannot be marked as unexecuted.
 
-**Open, and untried.** A stream could be charged for its outstanding bytes, or the client could use unary calls through a relay. It should also choose another relay after a refusal.
+**Fix.** A stream holds that window only while it has unanswered requests or unsent responses, and otherwise 64 KiB and its largest request.
 
-**Test.** `RelayBudgetTest.servesTwelveClients`, expected to fail: the puts fail from the eighth client on.
+**Test.** `RelayBudgetTest.servesTwelveClients`. Without the fix, the puts fail from the eighth client on.
+
+**Cost and limit.** A request on an idle stream can be refused while about ten other streams are busy; its client repeats it. Streams that are never idle still keep others out, and a client does not choose another relay after a refusal.

@@ -30,12 +30,20 @@ final class RelayedCall<Q, R> {
   private final ClientCall<Q, R> outgoing;
   private final MemoryBudget budget;
   private final MemoryReservation memory;
+
+  /** Held while the owner may send responses, so that an idle stream takes little memory. */
+  private final MemoryReservation windowMemory;
+
   private final SynchronizationContext callContext =
       new SynchronizationContext((thread, failure) -> failCall(failure));
   private final Flow requests;
   private final Flow responses;
 
   private long maxRequestBytes;
+
+  /** Of a shared stream, on which each request has one response. */
+  private long unansweredCount;
+
   private boolean hasEnded;
 
   private RelayedCall(ServerCall<Q, R> incoming, ClientCall<Q, R> outgoing, MemoryBudget budget) {
@@ -43,6 +51,7 @@ final class RelayedCall<Q, R> {
     this.outgoing = outgoing;
     this.budget = budget;
     memory = new MemoryReservation(budget);
+    windowMemory = new MemoryReservation(budget);
     // The client side of a call with one request never reports that it is ready.
     boolean hasOneRequest = incoming.getMethodDescriptor().getType().clientSendsOneMessage();
     boolean hasOneResponse = incoming.getMethodDescriptor().getType().serverSendsOneMessage();
@@ -58,9 +67,7 @@ final class RelayedCall<Q, R> {
   }
 
   private void startOutgoingCall() {
-    boolean hasOneResponse = incoming.getMethodDescriptor().getType().serverSendsOneMessage();
-    long byteCount = hasOneResponse ? BUFFER_BYTES : STREAM_WINDOW_BYTES;
-    if (reserveMemory(Math.min(byteCount, budget.getMaxBytes() / MIN_CALL_COUNT))) {
+    if (reserveMemory(memory, Math.min(BUFFER_BYTES, budget.getMaxBytes() / MIN_CALL_COUNT))) {
       outgoing.start(new ResponseListener(), new Metadata());
       requests.requestIfReady();
       responses.requestIfReady();
@@ -70,16 +77,32 @@ final class RelayedCall<Q, R> {
   private void sendRequest(Q request) {
     // The parsed request and its serialized copy.
     long byteCount = 2L * ((MessageLite) request).getSerializedSize();
-    if (reserveMemory(Math.max(0, byteCount - maxRequestBytes))) {
+    if (reserveMemory(memory, byteCount - maxRequestBytes)
+        && reserveMemory(windowMemory, getWindowBytes() - windowMemory.getReservedBytes())) {
+      unansweredCount++;
       maxRequestBytes = Math.max(maxRequestBytes, byteCount);
       outgoing.sendMessage(request);
       requests.requestNext();
     }
   }
 
+  private long getWindowBytes() {
+    return incoming.getMethodDescriptor().getType().serverSendsOneMessage()
+        ? 0
+        : Math.min(STREAM_WINDOW_BYTES, budget.getMaxBytes() / MIN_CALL_COUNT) - BUFFER_BYTES;
+  }
+
+  private void releaseWindowIfIdle() {
+    if (unansweredCount == 0
+        && !incoming.getMethodDescriptor().getType().clientSendsOneMessage()
+        && incoming.isReady()) {
+      windowMemory.close();
+    }
+  }
+
   /** Returns false after it has refused the call. */
-  private boolean reserveMemory(long byteCount) {
-    if (byteCount > 0 && !memory.tryAddBytes(byteCount)) {
+  private boolean reserveMemory(MemoryReservation reservation, long byteCount) {
+    if (byteCount > 0 && !reservation.tryAddBytes(byteCount)) {
       closeCalls(
           Refusals.createOverloaded("relayed calls exceed " + budget),
           Refusals.createTrailers(incoming.getMethodDescriptor()));
@@ -102,6 +125,7 @@ final class RelayedCall<Q, R> {
   private void endOutgoingCall() {
     hasEnded = true;
     memory.close();
+    windowMemory.close();
     outgoing.cancel("the relayed call has ended", /* cause= */ null);
   }
 
@@ -152,6 +176,7 @@ final class RelayedCall<Q, R> {
     @Override
     public void onReady() {
       runEvent(responses::requestIfReady);
+      runEvent(RelayedCall.this::releaseWindowIfIdle);
     }
 
     @Override
@@ -177,6 +202,8 @@ final class RelayedCall<Q, R> {
       runEvent(
           () -> {
             incoming.sendMessage(response);
+            unansweredCount--;
+            releaseWindowIfIdle();
             responses.requestNext();
           });
     }

@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Clients that cannot reach an owner share one relay. Each sends one put and then stays idle. */
 final class RelayBudgetTest {
@@ -25,9 +24,6 @@ final class RelayBudgetTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/idle-streams-fill-relay.md",
-      withExceptions = AssertionError.class)
   void servesTwelveClients() throws IOException {
     assertThat(listPutFailures(12)).isEmpty();
   }
