@@ -176,7 +176,9 @@ final class HoldQueue {
   }
 
   private static boolean isMoving(HoldTrigger trigger) {
-    return trigger == HoldTrigger.BACKOFF || trigger == HoldTrigger.ASSIGNMENT || trigger == HoldTrigger.PAUSE_END;
+    return trigger == HoldTrigger.BACKOFF
+        || trigger == HoldTrigger.ASSIGNMENT
+        || trigger == HoldTrigger.PAUSE_END;
   }
 
   private void addBytes(Operation operation, HoldTrigger trigger, long bytes) {

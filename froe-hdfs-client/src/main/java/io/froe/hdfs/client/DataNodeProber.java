@@ -32,6 +32,7 @@ final class DataNodeProber {
   private static final Logger logger = LoggerFactory.getLogger(DataNodeProber.class);
   private static final long RECHECK_INTERVAL_NANOS = SECONDS.toNanos(1);
 
+  private final AvoidedRacks avoidedRacks = new AvoidedRacks();
   private final DataNodeClient client;
   private final long responseTimeoutNanos;
   private final DiskRanking diskRanking;
@@ -47,6 +48,10 @@ final class DataNodeProber {
     responseTimeoutNanos = responseTimeout.toNanos();
     diskRanking = new DiskRanking(responseTimeout);
     this.executor = executor;
+  }
+
+  AvoidedRacks getAvoidedRacks() {
+    return avoidedRacks;
   }
 
   void setUnhealthyNodes(Set<String> addresses) {

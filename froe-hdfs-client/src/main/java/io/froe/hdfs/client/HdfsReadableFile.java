@@ -253,6 +253,7 @@ final class HdfsReadableFile implements ReadableFile {
     for (DatanodeInfo node : block.getLocations()) {
       (context.prober().isSuspect(node) ? suspects : nodes).add(node);
     }
+    context.prober().getAvoidedRacks().sortNodes(nodes, System.nanoTime());
     nodes.sort(Comparator.comparingInt(context.prober()::getDegradationLevel));
     if (includesSuspects || !nodes.isEmpty()) {
       nodes.addAll(suspects);

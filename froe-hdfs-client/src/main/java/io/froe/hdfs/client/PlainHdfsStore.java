@@ -213,6 +213,11 @@ final class PlainHdfsStore implements FileStore, Closeable {
   }
 
   @Override
+  public void avoidRackForReads(String rack) {
+    prober.getAvoidedRacks().addRack(rack, System.nanoTime());
+  }
+
+  @Override
   public void probeStorageNodes() {
     placer.probeKnownNodes();
   }

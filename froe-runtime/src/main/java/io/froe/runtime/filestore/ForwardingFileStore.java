@@ -133,6 +133,11 @@ public abstract class ForwardingFileStore implements FileStore {
   }
 
   @Override
+  public void avoidRackForReads(String rack) {
+    delegate.avoidRackForReads(rack);
+  }
+
+  @Override
   public void probeStorageNodes() {
     delegate.probeStorageNodes();
   }

@@ -1,11 +1,11 @@
 package io.froe.server.hosting;
 
-import java.time.Duration;
 import com.google.protobuf.ByteString;
 import io.froe.protocol.RangeRequest;
 import io.froe.storage.range.Range;
 import io.froe.storage.range.context.RangeContext;
 import io.froe.storage.row.TableSchema;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

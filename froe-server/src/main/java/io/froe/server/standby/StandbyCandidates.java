@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -47,6 +48,10 @@ final class StandbyCandidates {
     copy.serversByIncarnation.putAll(serversByIncarnation);
     copy.excludedServers = excludedServers;
     return copy;
+  }
+
+  Optional<String> findRack(long incarnation) {
+    return Optional.ofNullable(serversByIncarnation.get(incarnation)).map(ServerAddress::getRack);
   }
 
   Set<Long> getServers() {

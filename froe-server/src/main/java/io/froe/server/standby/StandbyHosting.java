@@ -11,6 +11,7 @@ import io.froe.protocol.StandbyRange;
 import io.froe.protocol.StandbyServiceGrpc;
 import io.froe.protocol.StandbyUpdate;
 import io.froe.runtime.Environment;
+import io.froe.runtime.filestore.DataFileStore;
 import io.froe.server.hosting.Standbys;
 import io.froe.storage.range.Range;
 import io.froe.storage.range.WarmFiles;
@@ -34,6 +35,7 @@ public final class StandbyHosting implements Standbys {
   private static final Duration FILE_RETENTION = Duration.ofSeconds(30);
 
   private final Environment environment;
+  private final DataFileStore fileStore;
   private final long incarnation;
   private final StandbyStore store;
   private final StandbyFeed feed;
@@ -47,6 +49,7 @@ public final class StandbyHosting implements Standbys {
   public StandbyHosting(
       RangeContext context, Transport transport, ServerAddress address, StandbyStore store) {
     this.store = store;
+    fileStore = context.getFileStore();
     environment = context.getEnvironment();
     incarnation = address.getIncarnation();
     feed = new StandbyFeed(context, transport, incarnation);
@@ -84,6 +87,11 @@ public final class StandbyHosting implements Standbys {
 
   @Override
   public void applyMessage(CoordinatorMessage message) {
+    message.getExpectedRangesList().stream()
+        .flatMap(range -> range.getPendingLogsList().stream())
+        .flatMap(log -> candidates.findRack(log.getIncarnation()).stream())
+        .distinct()
+        .forEach(fileStore::avoidRackForReads);
     boolean hasServerChange = candidates.applyMessage(message);
     if (hasServerChange) {
       feed.setCandidates(Suppliers.memoize(candidates.copyCandidates()::orderCandidates));
