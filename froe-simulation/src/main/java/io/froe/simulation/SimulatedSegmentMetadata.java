@@ -102,6 +102,10 @@ final class SimulatedSegmentMetadata implements SegmentMetadata {
 
   @Override
   public long getFileId(String path, WritableFile file) throws IOException {
+    if (hdfs.getNameNode().hasCosts()) {
+      // The HDFS client has the ID from the file's creation.
+      return hdfs.segments.addMarker(hdfs.namespace.getFile(path));
+    }
     return calls.call(
         FileOperation.SEGMENT_METADATA,
         path,

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 @Tag("full")
 final class FullSizeRecoveryTest {
   private static final Duration ROUND_TRIP = Duration.ofMillis(500);
+  private static final Duration FAILOVER_TIME = Duration.ofMillis(1500);
   private static final Duration MAX_HEALTHY_LATENCY = Duration.ofMillis(300);
 
   /** A few messages of each server may wait, whatever the length of the fault. */
@@ -28,15 +29,14 @@ final class FullSizeRecoveryTest {
 
       loaded.crashRack();
 
-      loaded.awaitHeal(ROUND_TRIP.multipliedBy(10));
+      loaded.awaitHeal(ROUND_TRIP.multipliedBy(4));
       assertThat(loaded.getPhaseTime(Phase.SEALED).dividedBy(ROUND_TRIP))
           .as("successive NameNode calls of the seal")
-          .isLessThanOrEqualTo(3);
+          .isLessThanOrEqualTo(2);
       assertOnlyTheRackIsAffected(loaded);
     }
   }
 
-  /** The NameNode's successor answers after 1.5 s. */
   @Test
   void healsASilentRackWithTheControlRolesAndASlowNameNode() throws IOException {
     try (FullSizeCluster loaded = new FullSizeCluster(2, /* hasCoordinatorInRack= */ true)) {
@@ -44,9 +44,12 @@ final class FullSizeRecoveryTest {
       loaded.setResponseDelay(ROUND_TRIP);
 
       loaded.isolateRack();
-      loaded.cluster.getHdfs().startNameNodeFailover(Duration.ofMillis(1500));
+      loaded.cluster.getHdfs().startNameNodeFailover(FAILOVER_TIME);
 
-      loaded.awaitHeal(ROUND_TRIP.multipliedBy(30));
+      loaded.awaitHeal(ROUND_TRIP.multipliedBy(26));
+      assertThat(loaded.getPhaseTime(Phase.SUSPECTED).minus(FAILOVER_TIME).dividedBy(ROUND_TRIP))
+          .as("successive NameNode calls of the takeover")
+          .isLessThanOrEqualTo(13);
       assertOnlyTheRackIsAffected(loaded);
     }
   }
@@ -59,7 +62,7 @@ final class FullSizeRecoveryTest {
 
       loaded.crashRack();
 
-      loaded.awaitHeal(Duration.ofSeconds(2));
+      loaded.awaitHeal(Duration.ofSeconds(1));
       assertOnlyTheRackIsAffected(loaded);
     }
   }
@@ -79,6 +82,9 @@ final class FullSizeRecoveryTest {
   private static void assertOnlyTheRackIsAffected(FullSizeCluster loaded) {
     assertThat(loaded.listRecoveredServers()).containsExactlyInAnyOrderElementsOf(loaded.victims);
     assertThat(loaded.listColdRecoveries()).isEmpty();
+    assertThat(loaded.simulation.getProbeCount("wal.abandon-unused-file"))
+        .as("new log files that were abandoned")
+        .isLessThan(FullSizeCluster.SERVER_COUNT / 4);
     assertThat(loaded.getMaxHealthyLatency()).isLessThan(MAX_HEALTHY_LATENCY);
     assertThat(loaded.getMaxEventQueueLength()).isLessThan(MAX_EVENT_QUEUE_LENGTH);
   }

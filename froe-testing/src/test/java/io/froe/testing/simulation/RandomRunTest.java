@@ -38,6 +38,23 @@ class RandomRunTest {
   }
 
   @Test
+  @Tag("full")
+  void keepsAllPromisesWithASlowNameNode() {
+    assertThat(
+            LongStream.rangeClosed(1, 40)
+                .parallel()
+                .mapToObj(
+                    seed ->
+                        RandomRun.runSeed(
+                            seed,
+                            Map.of(),
+                            /* isTraced= */ false,
+                            /* hasWideRows= */ false,
+                            /* hasCosts= */ true)))
+        .allSatisfy(result -> assertThat(result.failure()).as("seed=%d", result.seed()).isNull());
+  }
+
+  @Test
   void healsWhileOneOfTwoServersHasADelayedLink() {
     assertThat(findFailures(80005522, 80005522, /* hasWideRows= */ false))
         .noneMatch(failure -> failure.contains("HEAL_TIME"));
