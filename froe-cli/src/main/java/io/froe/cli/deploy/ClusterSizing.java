@@ -13,8 +13,10 @@ final class ClusterSizing {
   private static final long MIN_COORDINATOR_MEGABYTES = 1 << 10;
   private static final long MAX_COORDINATOR_MEGABYTES = 16 << 10;
 
-  /** The NameNode's periodic calls grow up to about this many hosts, and then become rarer. */
-  private static final long HOSTS_PER_INTERVAL_STEP = 400;
+  /** The NameNode's periodic calls grow up to about this many nodes, and then become rarer. */
+  private static final long SERVERS_PER_INTERVAL_STEP = 200;
+
+  private static final long DATANODES_PER_INTERVAL_STEP = 400;
 
   private static final long INTERVAL_STEP_MILLIS = 200;
   private static final long MAX_INTERVAL_MILLIS = 1000;
@@ -30,11 +32,11 @@ final class ClusterSizing {
     if (megabytes > MIN_COORDINATOR_MEGABYTES) {
       values.put(CatalogSettings.COORDINATOR_MEMORY.key(), megabytes + "MB");
     }
-    long checkMillis = computeIntervalMillis(serverCount);
+    long checkMillis = computeIntervalMillis(serverCount / SERVERS_PER_INTERVAL_STEP);
     if (checkMillis > INTERVAL_STEP_MILLIS) {
       values.put("server:" + LogSettings.DIRECTORY_CHECK_INTERVAL.key(), checkMillis + "ms");
     }
-    long heartbeatMillis = computeIntervalMillis(dataNodeCount);
+    long heartbeatMillis = computeIntervalMillis(dataNodeCount / DATANODES_PER_INTERVAL_STEP);
     if (heartbeatMillis > INTERVAL_STEP_MILLIS) {
       values.put("hdfs.dfs.heartbeat.interval", heartbeatMillis + "ms");
       values.put(
@@ -44,8 +46,7 @@ final class ClusterSizing {
     return values;
   }
 
-  private static long computeIntervalMillis(long hostCount) {
-    return Math.min(
-        hostCount / HOSTS_PER_INTERVAL_STEP * INTERVAL_STEP_MILLIS, MAX_INTERVAL_MILLIS);
+  private static long computeIntervalMillis(long stepCount) {
+    return Math.min(stepCount * INTERVAL_STEP_MILLIS, MAX_INTERVAL_MILLIS);
   }
 }

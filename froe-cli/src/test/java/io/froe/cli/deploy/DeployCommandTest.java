@@ -45,6 +45,9 @@ class DeployCommandTest {
     assertThat(readConfig("a1", "coordinator-0"))
         .containsEntry("coordinator.memory", "1040MB")
         .doesNotContainKey("hdfs.dfs.heartbeat.interval");
+    assertThat(ClusterSizing.deriveSettings(400, 220))
+        .containsEntry("server:log.directory-check-interval", "400ms")
+        .doesNotContainKey("hdfs.dfs.heartbeat.interval");
     assertThat(ClusterSizing.deriveSettings(2000, 800))
         .containsOnly(
             Map.entry("coordinator.memory", "16384MB"),

@@ -1,5 +1,6 @@
 package io.froe.hdfs.namenode;
 
+import com.google.common.base.Ticker;
 import io.froe.hdfs.client.DataNodeRegistry;
 import io.froe.hdfs.client.HdfsFileStore;
 import io.froe.hdfs.client.HdfsSegmentMetadata;
@@ -70,6 +71,7 @@ final class ConfirmingRpcServer extends NameNodeRpcServer {
     declaredNodes = new DeclaredNodeFilter(namesystem);
     versions = new NameNodeVersionService(configuration, namesystem);
     versions.registerProtocol(clientRpcServer);
+    new ReportCachingTranslator(this, Ticker.systemTicker()).registerProtocol(clientRpcServer);
   }
 
   @Override

@@ -45,6 +45,10 @@ public final class NameNodeLoad {
   private static final int SERVER_COUNT = 400;
   private static final int DATANODE_COUNT = 220;
   private static final int RACK_COUNT = 20;
+
+  /** A rack has a replica of the current or the standby segment of about 40% of the logs. */
+  private static final int AFFECTED_SERVER_COUNT = SERVER_COUNT * 2 / 5;
+
   private static final Duration PHASE_DURATION = Duration.ofSeconds(Long.getLong("seconds", 10));
   private static final int FLUSH_THREAD_COUNT = Integer.getInteger("flushThreads", 8);
   private static final int DELETED_SEGMENTS_PER_SECOND = Integer.getInteger("segments", 25);
@@ -85,6 +89,7 @@ public final class NameNodeLoad {
       case "flush" -> startFlushes();
       case "stop" -> flushGeneration.incrementAndGet();
       case "segments" -> startSegments();
+      case "reports" -> startReports();
       case "rack" -> {
         for (int index = 0; index < DATANODE_COUNT; index += RACK_COUNT) {
           dataNodes.get(index).isStopped = true;
@@ -167,9 +172,14 @@ public final class NameNodeLoad {
     }
   }
 
-  /** A rack has a replica of the current or the standby segment of about 40% of the logs. */
+  private void startReports() {
+    for (ClientProtocol server : servers.subList(0, AFFECTED_SERVER_COUNT)) {
+      startLoop("server report", 500, BACKGROUND, () -> fetchReport(server));
+    }
+  }
+
   private void startSegments() {
-    for (int index = 0; index < SERVER_COUNT * 2 / 5; index++) {
+    for (int index = 0; index < AFFECTED_SERVER_COUNT; index++) {
       ClientProtocol server = servers.get(index);
       String directory = "/load/log/" + index;
       Callable<Boolean> creation =
