@@ -130,8 +130,7 @@ public final class HealthReporter {
     this.exitToken = exitToken;
     intervalStartNanos = environment.getMonotonicNanos();
     environment.scheduleRepeatedly(PeerProbe.INTERVAL, this::runInterval);
-    // The silences that were counted during a takeover let the new coordinator act at once.
-    locator.addActivationListener(this::startReport);
+    locator.addActivationListener(this::reportToNewCoordinator);
   }
 
   /** Returns whether clients and load balancers should use other servers. */
@@ -180,6 +179,13 @@ public final class HealthReporter {
     if (isReporting.compareAndSet(false, true)) {
       fetchVerdicts().thenRun(() -> isReporting.set(false));
     }
+  }
+
+  /** The silences that were counted during a takeover let the new coordinator act at once. */
+  private void reportToNewCoordinator() {
+    // The failed reports went to its predecessor, or preceded its activation.
+    hasReportFailed = false;
+    var unused = sendReport(/* includesVerdicts= */ true);
   }
 
   private void sampleLoad() {

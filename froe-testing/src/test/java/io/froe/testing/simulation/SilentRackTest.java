@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
+import io.froe.simulation.LinkQuality;
+import io.froe.simulation.Simulation;
 import io.froe.simulation.StorageNode;
 import java.io.IOException;
 import java.time.Duration;
@@ -80,6 +82,35 @@ class SilentRackTest {
       assertThat(cluster.getSimulation().getProbeCount("coordinator.activated"))
           .isEqualTo(earlierCount + 1);
       assertThat(loaded.countVerdicts("fence")).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void fencesOneRoundTripAfterTheActivation() throws IOException {
+    try (LoadedCluster loaded = startWithFailover(8)) {
+      SimulatedCluster cluster = loaded.cluster;
+      Simulation simulation = cluster.getSimulation();
+      Duration roundTrip = Duration.ofMillis(150);
+      int rackIndex = cluster.getRackIndex(cluster.awaitActiveCoordinator().getName());
+      long earlierCount = simulation.getProbeCount("coordinator.activated");
+      cluster.getNodeNames().stream()
+          .filter(name -> cluster.getRackIndex(name) == rackIndex)
+          .forEach(name -> cluster.setNodeIsolated(name, true));
+      cluster.getHdfs().startNameNodeFailover(Duration.ofMillis(1500));
+      simulation.triggerOnProbe(
+          "catalog.takeover-adopted",
+          successor ->
+              cluster
+                  .getNetwork()
+                  .setLinkQuality(successor.getHost(), LinkQuality.createDelayed(roundTrip)));
+      cluster.runUntil(() -> simulation.getProbeCount("coordinator.activated") > earlierCount);
+      long activationNanos = simulation.getNowNanos();
+
+      cluster.runUntil(() -> loaded.countVerdicts("fence") == 2);
+
+      // The coordinator checks its evidence every 50 ms.
+      assertThat(Duration.ofNanos(simulation.getNowNanos() - activationNanos))
+          .isLessThan(roundTrip.plusMillis(60));
     }
   }
 
