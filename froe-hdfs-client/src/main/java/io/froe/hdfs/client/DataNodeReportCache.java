@@ -27,6 +27,10 @@ import org.slf4j.LoggerFactory;
  */
 final class DataNodeReportCache {
   static final Duration LIFETIME = Duration.ofSeconds(10);
+
+  /** A node that returns to service may be the only alternative to one that has failed. */
+  static final Duration LIFETIME_WITH_RETIRED_NODE = Duration.ofSeconds(1);
+
   private static final Logger logger = LoggerFactory.getLogger(DataNodeReportCache.class);
 
   /** {@code isDenied} if this user may not list DataNodes. */
@@ -70,10 +74,16 @@ final class DataNodeReportCache {
     if (lastFetch == null || lastFetch.result.isCompletedExceptionally()) {
       lastFetch = startFetch(/* hasFallback= */ false);
     } else if (lastFetch.result.isDone()
-        && ticker.read() - lastFetch.startNanos >= LIFETIME.toNanos()) {
+        && ticker.read() - lastFetch.startNanos >= getLifetime().toNanos()) {
       lastFetch = startFetch(/* hasFallback= */ true);
     }
     return lastFetch;
+  }
+
+  private Duration getLifetime() {
+    return lastReport.nodes.stream().allMatch(DatanodeInfo::isInService)
+        ? LIFETIME
+        : LIFETIME_WITH_RETIRED_NODE;
   }
 
   private Fetch startFetch(boolean hasFallback) {

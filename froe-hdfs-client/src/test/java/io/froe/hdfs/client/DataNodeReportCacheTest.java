@@ -94,6 +94,16 @@ final class DataNodeReportCacheTest {
     assertThat(callMarks).containsExactly(false, false, false);
   }
 
+  @Test
+  void refreshesAReportWithARetiredNodeSooner() throws IOException {
+    cache.getReport().nodes().get(0).setDecommissioned();
+    responses.add(2);
+
+    nanos.addAndGet(DataNodeReportCache.LIFETIME_WITH_RETIRED_NODE.toNanos());
+
+    Polling.waitUntil("the report is refreshed", Duration.ofSeconds(30), () -> countNodes() == 2);
+  }
+
   private int countNodes() throws IOException {
     return cache.getReport().nodes().size();
   }
