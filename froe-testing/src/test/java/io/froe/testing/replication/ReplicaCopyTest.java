@@ -374,7 +374,7 @@ class ReplicaCopyTest {
         pair.table.putRows("row" + round, 10);
         pair.verifyReplica(pair.second);
       }
-      pair.loseEdits(isLossAtPrimary ? pair.first : pair.second);
+      pair.loseEdits(isLossAtPrimary ? pair.first : pair.second, "row5");
 
       pair.awaitBrokenReplica();
       assertFailure(

@@ -92,7 +92,7 @@ class ReplicaGapTest {
       pair.simulation.triggerOnProbe(
           "replication.before-promotion", promoter -> pair.setLinkOpen(false));
       pair.promoteReplica(pair.second, /* isForced= */ false);
-      pair.loseEdits(pair.first);
+      pair.loseEdits(pair.first, "row5");
       pair.setLinkOpen(true);
 
       pair.verifyReplica(pair.first);

@@ -186,13 +186,10 @@ final class TablePair implements AutoCloseable {
     return site.getAdmin().listRanges(table.getName()).get(rangeIndex).getServer();
   }
 
-  /** Accepts the loss of a log file of the first range. Needs {@link #SMALL_LOG_SETTINGS}. */
-  void loseEdits(SimulatedCluster site) throws IOException {
-    String path = getLogPath(site, 5);
-    loseEdits(site, path, site.getHdfs().getFileBytes(path).length / 2);
-  }
-
-  /** Like {@link #loseEdits(SimulatedCluster)}, at the first edit that contains {@code text}. */
+  /**
+   * Accepts the loss of the first range's log file from the first edit that contains {@code text}.
+   * Needs {@link #SMALL_LOG_SETTINGS}.
+   */
   void loseEdits(SimulatedCluster site, String text) throws IOException {
     for (int fileNumber = 1; fileNumber < 1000; fileNumber++) {
       String path = getLogPath(site, fileNumber);
