@@ -475,6 +475,8 @@
             <arg>-XDcompilePolicy=simple</arg>
             <arg>--should-stop=ifError=FLOW</arg>
             <arg>-Xpkginfo:always</arg>
+            <!-- Otherwise each concatenation generates classes when it first runs, in a recovery. -->
+            <arg>-XDstringConcat=inline</arg>
           </compilerArgs>
         </configuration>
         <executions>

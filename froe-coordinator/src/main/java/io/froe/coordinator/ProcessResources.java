@@ -27,6 +27,9 @@ record ProcessResources(
   /** A seal mostly waits, without limit if it lacks replicas. A cold start has one per server. */
   private static final int SEAL_THREAD_COUNT = 1024;
 
+  /** The event thread starts the seals of a rack without starting a thread. */
+  private static final int READY_SEAL_THREAD_COUNT = 24;
+
   private static final int GC_THREAD_COUNT = 4;
 
   static ProcessResources createResources(
@@ -44,7 +47,8 @@ record ProcessResources(
         memberProber,
         sealer,
         new SplitTaskQueue(environment, settings),
-        environment.createExecutor("recovery", SEAL_THREAD_COUNT),
+        environment.createPrestartedExecutor(
+            "recovery", SEAL_THREAD_COUNT, READY_SEAL_THREAD_COUNT),
         environment.createExecutor("gc", GC_THREAD_COUNT),
         environment.createExecutor("durability", ReplicaMonitor.THREAD_COUNT),
         environment.createExecutor("verification", ReplicaMonitor.VERIFICATION_THREAD_COUNT),

@@ -43,7 +43,9 @@ public record CatalogSnapshot(
 
   /** Returns every range that refers to data files: those of tables, and the saved ones. */
   public List<RangeDescriptor> listAllRanges() {
-    return ImmutableList.copyOf(Iterables.concat(ranges, savedRanges));
+    return savedRanges.isEmpty()
+        ? ranges
+        : ImmutableList.copyOf(Iterables.concat(ranges, savedRanges));
   }
 
   /**

@@ -209,7 +209,10 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
       view.addServer(session.getServer().getAddress(), /* isNew= */ true);
     }
     onHeartbeat(session, session.getHeartbeat());
-    executeVerdicts();
+    // A reconnection changes no verdict, and after a takeover every server reconnects.
+    if (isFirst) {
+      executeVerdicts();
+    }
   }
 
   @Override
@@ -234,7 +237,7 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
   }
 
   private HealthVerdicts answerReport(HealthReport report) {
-    view.recordReport(report, environment.getMonotonicNanos());
+    boolean hasRestoredVerdict = view.recordReport(report, environment.getMonotonicNanos());
     CatalogServer server = catalog.findServer(report.getIncarnation());
     if (server != null && server.isLive() && !report.getExitToken().isEmpty()) {
       incarnationsByExitToken.put(report.getExitToken(), report.getIncarnation());
@@ -248,7 +251,7 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
       recoveries.recordSilence(
           peer.getIncarnation(), Duration.ofMillis(peer.getProcessSilenceMillis()));
     }
-    if (report.getEarlierVerdictsCount() > 0) {
+    if (hasRestoredVerdict) {
       publishStatuses();
     }
     return HealthVerdicts.newBuilder()

@@ -96,8 +96,8 @@ final class HealthView {
   void addServer(ServerAddress address, boolean isNew) {
     ObservedServer server = new ObservedServer(address, defaultSessionTimeout, roundStartNanos);
     server.isTakingLock = isNew;
-    for (ObservedServer other : List.copyOf(servers)) {
-      if (isNew && other.address.getEndpoint().equals(address.getEndpoint())) {
+    for (ObservedServer other : isNew ? List.copyOf(servers) : List.<ObservedServer>of()) {
+      if (other.address.getEndpoint().equals(address.getEndpoint())) {
         fenceServer(other, new Finding(Cause.PROCESS_EXITED, "it restarted"));
       }
     }
@@ -154,10 +154,12 @@ final class HealthView {
     hasLastTrialFailed = !isSynced;
   }
 
-  void recordReport(HealthReport report, long now) {
+  /** Returns whether the report has restored a verdict of an earlier term. */
+  @CanIgnoreReturnValue
+  boolean recordReport(HealthReport report, long now) {
     ObservedServer witness = serversByIncarnation.get(report.getIncarnation());
     if (witness == null) {
-      return;
+      return false;
     }
     reportingServers.add(witness.id);
     witness.sessionTimeoutNanos = MILLISECONDS.toNanos(report.getSessionTimeoutMillis());
@@ -186,9 +188,12 @@ final class HealthView {
         }
       }
     }
+    boolean hasRestoredVerdict = false;
     for (NodeHealth verdict : report.getEarlierVerdictsList()) {
-      getHistory(new NodeId(verdict.getRole(), verdict.getName())).restoreVerdict(verdict);
+      hasRestoredVerdict |=
+          getHistory(new NodeId(verdict.getRole(), verdict.getName())).tryRestoreVerdict(verdict);
     }
+    return hasRestoredVerdict;
   }
 
   /** Applies the timeouts, and returns whether a round has ended. */
@@ -229,6 +234,9 @@ final class HealthView {
 
   /** Returns none while the evicted servers outnumber the others, which could not do their work. */
   Set<Long> getEvictedIncarnations() {
+    if (historiesByNode.values().stream().noneMatch(NodeHistory::isEvicted)) {
+      return ImmutableSet.of();
+    }
     Set<Long> incarnations =
         servers.stream()
             .filter(server -> isEvicted(server.id))

@@ -50,7 +50,8 @@ final class LinkAnalysis {
 
   /** One measurement for each pair of servers. */
   private static final class Graph {
-    final Map<NodeId, Map<NodeId, Total>> linksByServer = new TreeMap<>();
+    // Unordered, so a selection must break its ties by the server's name.
+    final Map<NodeId, Map<NodeId, Total>> linksByServer = new HashMap<>();
 
     void addLink(NodeId first, NodeId second, Total total) {
       getLinks(first).merge(second, total, Total::addTotal);
@@ -88,8 +89,9 @@ final class LinkAnalysis {
                 .filter(entry -> entry.getValue().size() > 1)
                 .map(entry -> Map.entry(entry.getKey(), computeScore(entry.getValue().values())))
                 .max(
-                    Comparator.comparingDouble(
-                        entry -> entry.getValue() / loadFactor.applyAsDouble(entry.getKey())))
+                    Comparator.<Map.Entry<NodeId, Double>>comparingDouble(
+                            entry -> entry.getValue() / loadFactor.applyAsDouble(entry.getKey()))
+                        .thenComparing(Map.Entry::getKey, Comparator.reverseOrder()))
                 .orElse(null);
         if (worst == null) {
           return outliers;
@@ -244,7 +246,8 @@ final class LinkAnalysis {
               broken.linksByServer.keySet(),
               Comparator.<NodeId, Boolean>comparing(isolatedServers::contains)
                   .thenComparing(isEvicted::test)
-                  .thenComparingInt(each -> broken.getLinks(each).size()));
+                  .thenComparingInt(each -> broken.getLinks(each).size())
+                  .thenComparing(Comparator.reverseOrder()));
       findings.put(
           server,
           Finding.formatFinding(

@@ -1,8 +1,8 @@
 package io.froe.coordinator.health;
 
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 
 /**
@@ -21,7 +21,7 @@ final class LoadRatios {
   private static final double COSTLY_WORK_RATIO = 4;
 
   private final double idleShare;
-  private final Map<NodeId, Double> ratiosByServer = new TreeMap<>();
+  private final Map<NodeId, Double> ratiosByServer = new HashMap<>();
 
   LoadRatios(Collection<ObservedServer> servers) {
     idleShare = Math.max(MIN_IDLE_SHARE, 1 - computeMedian(servers, server -> server.hostCpuLoad));

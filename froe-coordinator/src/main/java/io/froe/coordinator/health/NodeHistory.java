@@ -41,13 +41,17 @@ final class NodeHistory {
     this.node = node;
   }
 
-  /** Continues the verdict of an earlier term. */
-  void restoreVerdict(NodeHealth verdict) {
-    if (evictionCount == 0) {
-      isEvicted = verdict.getState() == NodeHealth.State.EVICTED;
-      evictionCount = verdict.getEvictionCount();
-      finding = new Finding(verdict.getCause(), "an earlier coordinator evicted it");
+  /**
+   * Continues the verdict of an earlier term, unless this one has its own. Returns whether it did.
+   */
+  boolean tryRestoreVerdict(NodeHealth verdict) {
+    if (evictionCount > 0) {
+      return false;
     }
+    isEvicted = verdict.getState() == NodeHealth.State.EVICTED;
+    evictionCount = verdict.getEvictionCount();
+    finding = new Finding(verdict.getCause(), "an earlier coordinator evicted it");
+    return true;
   }
 
   Finding getFinding() {

@@ -1,13 +1,9 @@
 package io.froe.coordinator.health;
 
 import io.froe.protocol.NodeHealth.Role;
-import java.util.Comparator;
 
 /** Names a server or a DataNode across its restarts. */
 record NodeId(Role role, String name) implements Comparable<NodeId> {
-  private static final Comparator<NodeId> ORDER =
-      Comparator.comparing(NodeId::role).thenComparing(NodeId::name);
-
   static NodeId createServerId(String name) {
     return new NodeId(Role.SERVER, name);
   }
@@ -22,7 +18,18 @@ record NodeId(Role role, String name) implements Comparable<NodeId> {
 
   @Override
   public int compareTo(NodeId other) {
-    return ORDER.compare(this, other);
+    return role == other.role ? name.compareTo(other.name) : role.compareTo(other.role);
+  }
+
+  // The generated methods call method handles, which are slow until a new term has compiled them.
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof NodeId node && role == node.role && name.equals(node.name);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * name.hashCode() + (isServer() ? 1 : 0);
   }
 
   @Override

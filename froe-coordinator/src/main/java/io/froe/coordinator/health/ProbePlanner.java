@@ -5,13 +5,13 @@ import com.google.common.collect.MultimapBuilder;
 import io.froe.protocol.PipelineProbe;
 import io.froe.runtime.filestore.FileStore;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 
 /**
  * Chooses the pipelines that servers probe, where the syncs of their logs say too little. A cluster
@@ -22,6 +22,9 @@ final class ProbePlanner {
 
   /** Tells the nodes of two pipelines apart, however few servers there are. */
   private static final int MIN_PROBE_LIMIT = 6;
+
+  /** The rank of an evicted suspect. That of a healthy node is 0. */
+  private static final int MAX_RANK = 3;
 
   private final Map<NodeId, Integer> remainingRoundsByNode = new TreeMap<>();
   private final ListMultimap<NodeId, PipelineProbe> probesByServer =
@@ -45,8 +48,9 @@ final class ProbePlanner {
       return;
     }
     Predicate<NodeId> isSuspect = remainingRoundsByNode::containsKey;
-    Comparator<NodeId> healthiestFirst =
-        Comparator.comparing(isEvicted::test).thenComparing(isSuspect::test);
+    ToIntFunction<NodeId> rankOf =
+        node -> (isEvicted.test(node) ? 2 : 0) + (isSuspect.test(node) ? 1 : 0);
+    int[] ranks = dataNodes.stream().mapToInt(rankOf).toArray();
     List<NodeId> admitted = servers.stream().filter(isEvicted.negate()).toList();
     List<NodeId> unsuspected = admitted.stream().filter(isSuspect.negate()).toList();
     List<NodeId> probers = unsuspected.isEmpty() ? admitted : unsuspected;
@@ -55,23 +59,38 @@ final class ProbePlanner {
 
     for (int index = 0; index < dataNodes.size(); index++) {
       NodeId node = dataNodes.get(index);
-      if (isSuspect.or(isEvicted).test(node) && probesByServer.size() < probeLimit) {
-        // Among equals the partners follow the node, so that each suspect is left out of some
-        // probe.
-        List<NodeId> order = new ArrayList<>(dataNodes);
-        Collections.rotate(order, -index);
-        order.subList(1, order.size()).sort(healthiestFirst);
+      if (ranks[index] > 0 && probesByServer.size() < probeLimit) {
+        List<NodeId> order = selectPipeline(dataNodes, ranks, index);
         probesByServer.put(
             probers.get(probesByServer.size() % probers.size()),
             createProbe(order, isEvicted.test(node)));
       }
     }
-    List<NodeId> healthiest = dataNodes.stream().sorted(healthiestFirst).toList();
+    List<NodeId> healthiest = dataNodes.stream().sorted(Comparator.comparingInt(rankOf)).toList();
     servers.stream()
         .filter(isEvicted)
         .forEach(
             server ->
                 probesByServer.put(server, createProbe(healthiest, /* isIntensive= */ false)));
+  }
+
+  /**
+   * Returns the node at {@code index} and the partners with the lowest {@code ranks}. Among equals
+   * they follow the node, so that each suspect is left out of some probe.
+   */
+  private static List<NodeId> selectPipeline(List<NodeId> dataNodes, int[] ranks, int index) {
+    List<NodeId> pipeline = new ArrayList<>(List.of(dataNodes.get(index)));
+    for (int rank = 0; rank <= MAX_RANK; rank++) {
+      for (int offset = 1;
+          offset < ranks.length && pipeline.size() < FileStore.REPLICA_COUNT;
+          offset++) {
+        int partnerIndex = (index + offset) % ranks.length;
+        if (ranks[partnerIndex] == rank) {
+          pipeline.add(dataNodes.get(partnerIndex));
+        }
+      }
+    }
+    return pipeline;
   }
 
   private static PipelineProbe createProbe(List<NodeId> order, boolean isIntensive) {

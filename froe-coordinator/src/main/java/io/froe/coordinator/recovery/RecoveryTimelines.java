@@ -142,13 +142,13 @@ public final class RecoveryTimelines implements CatalogListener {
 
   /** Only witnesses can date a failure that preceded this term. They may report after the fence. */
   void recordSilence(long incarnation, Duration silence) {
-    CatalogServer server = catalog.findServer(incarnation);
-    if (server == null) {
-      return;
-    }
     long answerMicros = environment.getWallMicros() - TimeUnit.MICROSECONDS.convert(silence);
     // A later time is only when a new witness began to ask.
     if (answerMicros >= termStartMicros) {
+      return;
+    }
+    CatalogServer server = catalog.findServer(incarnation);
+    if (server == null) {
       return;
     }
     if (server.isLive()) {

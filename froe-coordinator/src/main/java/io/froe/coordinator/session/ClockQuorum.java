@@ -35,13 +35,17 @@ final class ClockQuorum {
    */
   OptionalLong findOffsetMicros(OptionalLong previousMicros) {
     updateExpectedCount();
+    int majority = log.getCatalog().getExpectedServerCount() / 2 + 1;
+    // Each heartbeat of a new term asks, until a majority has reported.
+    if (sessions.getReportedClockCount() < majority) {
+      return OptionalLong.empty();
+    }
     long[] offsets =
         sessions.getSessions().stream()
             .filter(ServerSession::hasReportedClock)
             .mapToLong(ServerSession::getClockOffsetMicros)
             .sorted()
             .toArray();
-    int majority = log.getCatalog().getExpectedServerCount() / 2 + 1;
     for (int index = offsets.length - majority; index >= 0; index--) {
       if (offsets[index + majority - 1] - offsets[index] <= maxSpreadMicros) {
         return majority > 1 || isConfirmed(offsets[index], previousMicros)
@@ -71,11 +75,7 @@ final class ClockQuorum {
   /** Call it when a session opens, so that the count is durable with the registration. */
   void updateExpectedCount() {
     // A server that lost its power can have its old session beside its new one.
-    long count =
-        sessions.getSessions().stream()
-            .map(session -> session.getServer().getAddress().getEndpoint())
-            .distinct()
-            .count();
+    int count = sessions.getEndpointCount();
     int expectedCount = log.getCatalog().getExpectedServerCount();
     long nowNanos = environment.getMonotonicNanos();
     // The absence counts only while a server runs, so that the first to boot also waits.
@@ -84,7 +84,7 @@ final class ClockQuorum {
     } else if (count >= expectedCount || nowNanos - lastCompleteNanos > absenceTimeoutNanos) {
       lastCompleteNanos = nowNanos;
       if (count != expectedCount) {
-        log.appendRecord(CatalogRecord.newBuilder().setExpectedServerCount((int) count));
+        log.appendRecord(CatalogRecord.newBuilder().setExpectedServerCount(count));
       }
     }
   }

@@ -67,7 +67,7 @@ public final class ServerSession {
   }
 
   public boolean hasHeartbeat() {
-    return heartbeat.getSerializedSize() > 0;
+    return !heartbeat.equals(Heartbeat.getDefaultInstance());
   }
 
   public boolean hasReportedClock() {

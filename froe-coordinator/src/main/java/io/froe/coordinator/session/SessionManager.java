@@ -1,5 +1,7 @@
 package io.froe.coordinator.session;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.primitives.Longs;
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogListener;
@@ -46,6 +48,9 @@ public final class SessionManager implements CatalogListener {
   private final Catalog catalog;
   private final Map<Long, ServerSession> sessionsByIncarnation = new TreeMap<>();
   private final List<SessionListener> listeners = new ArrayList<>();
+  // Summaries of the sessions, so that a reconnection does not visit them all.
+  private final Multiset<String> endpoints = HashMultiset.create();
+  private int reportedClockCount;
 
   public SessionManager(Environment environment, CatalogLog log) {
     this.environment = environment;
@@ -92,6 +97,16 @@ public final class SessionManager implements CatalogListener {
     return sessionsByIncarnation.get(incarnation);
   }
 
+  /** Returns the number of distinct endpoints among the sessions. */
+  int getEndpointCount() {
+    return endpoints.elementSet().size();
+  }
+
+  /** Returns the number of sessions whose last heartbeat has a wall time. */
+  int getReportedClockCount() {
+    return reportedClockCount;
+  }
+
   /** Accepts a new stream on a network thread. */
   StreamObserver<ServerMessage> openStream(
       ServerCallStreamObserver<CoordinatorMessage> call, Sender sender) {
@@ -105,8 +120,14 @@ public final class SessionManager implements CatalogListener {
   public void onServerFencing(CatalogServer server) {
     ServerSession session = sessionsByIncarnation.remove(server.getIncarnation());
     if (session != null) {
+      uncountSession(session);
       sendFence(session.stream);
     }
+  }
+
+  private void uncountSession(ServerSession session) {
+    endpoints.remove(session.getServer().getAddress().getEndpoint());
+    reportedClockCount -= session.hasReportedClock() ? 1 : 0;
   }
 
   private void sendFence(SessionStream stream) {
@@ -158,7 +179,9 @@ public final class SessionManager implements CatalogListener {
             server, supportedVersions, stream, version, environment.getMonotonicNanos());
     session.registeredEpochs = new HashSet<>(registration.getEpochsList());
     ServerSession previous = sessionsByIncarnation.put(incarnation, session);
+    endpoints.add(server.getAddress().getEndpoint());
     if (previous != null) {
+      uncountSession(previous);
       previous.stream.closeStream("a later stream of the server replaced this one");
     }
     listeners.forEach(listener -> listener.onSessionOpened(session, isFirst));
@@ -188,7 +211,9 @@ public final class SessionManager implements CatalogListener {
   private void receiveHeartbeat(ServerSession session, Heartbeat heartbeat) {
     session.lastMessageNanos = environment.getMonotonicNanos();
     session.clockOffsetMicros = heartbeat.getWallMicros() - session.lastMessageNanos / 1000;
+    reportedClockCount -= session.hasReportedClock() ? 1 : 0;
     session.heartbeat = heartbeat.toBuilder().clearRanges().build();
+    reportedClockCount += session.hasReportedClock() ? 1 : 0;
     if (heartbeat.getFileWatermark() > session.getServer().getFileWatermark()) {
       log.appendRecord(
           CatalogRecord.newBuilder()
@@ -246,6 +271,7 @@ public final class SessionManager implements CatalogListener {
       ServerSession lostSession = session;
       if (lostSession != null
           && sessionsByIncarnation.remove(lostSession.getIncarnation(), lostSession)) {
+        uncountSession(lostSession);
         listeners.forEach(listener -> listener.onSessionLost(lostSession));
       }
     }
