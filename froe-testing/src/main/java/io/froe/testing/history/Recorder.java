@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  * they tell whether the request succeeded.
  */
 final class Recorder {
+  /** Part of the message that refuses a request while the cluster has no time. */
+  private static final String NO_CLUSTER_TIME_MESSAGE = "the request depends on the time";
+
   /** A write that has its id and start time, and counts against its row's limit. */
   static final class Write {
     final TrackedRow row;
@@ -62,6 +65,7 @@ final class Recorder {
   private long lastWriteId;
   private boolean isEnded;
   private boolean areRetriesStopped;
+  private volatile long lastTimeRefusalNanos;
 
   Recorder(Environment environment, long originNanos, WorkloadOptions options, History history) {
     this.environment = environment;
@@ -164,6 +168,9 @@ final class Recorder {
             (index, status) -> {
               if (status.getCode() == Code.UNAVAILABLE_VALUE) {
                 unavailableWrites.add(writes.get(index));
+                if (status.getMessage().contains(NO_CLUSTER_TIME_MESSAGE)) {
+                  lastTimeRefusalNanos = getNowNanos();
+                }
               }
               finishWrite(
                   writes.get(index),
@@ -195,6 +202,11 @@ final class Recorder {
       }
     }
     return retries;
+  }
+
+  /** Returns when a batch's entry was last refused for lack of a cluster time, or 0. */
+  long getLastTimeRefusalNanos() {
+    return lastTimeRefusalNanos;
   }
 
   /** Precedes the close of the clients, which fails their entries as unavailable. */

@@ -191,15 +191,25 @@ public final class Workload implements AutoCloseable {
         () -> probes.stream().allMatch(probe -> probe.hasServedSince(startNanos)), timeout);
   }
 
-  /** Stops the load and the probes, and waits for their responses. */
+  /**
+   * Stops the load and the probes, and waits for their responses. A refusal for lack of a cluster
+   * time restarts {@code timeout}: it is a correct response, and the batch's retry is a new call.
+   */
   public void stop(Duration timeout) {
     loadTimer.cancel();
     probes.forEach(AvailabilityProbe::stop);
-    if (!waitUntil(
-        () -> generator.isIdle() && probes.stream().allMatch(AvailabilityProbe::isIdle), timeout)) {
-      probes.forEach(AvailabilityProbe::recordUnfinishedRound);
-      history.addViolation(
-          Violation.Kind.HEAL_TIME, "requests are unanswered at the end, after timeout=" + timeout);
+    BooleanSupplier isIdle =
+        () -> generator.isIdle() && probes.stream().allMatch(AvailabilityProbe::isIdle);
+    long startNanos = getNowNanos();
+    while (!waitUntil(isIdle, timeout.minusNanos(getNowNanos() - startNanos))) {
+      if (recorder.getLastTimeRefusalNanos() <= startNanos) {
+        probes.forEach(AvailabilityProbe::recordUnfinishedRound);
+        history.addViolation(
+            Violation.Kind.HEAL_TIME,
+            "requests are unanswered at the end, after timeout=" + timeout);
+        return;
+      }
+      startNanos = recorder.getLastTimeRefusalNanos();
     }
   }
 
