@@ -9,11 +9,14 @@ import io.froe.log.LogKind;
 import io.froe.log.LogSettings;
 import io.froe.simulation.Breakpoint;
 import io.froe.simulation.FileOperation;
+import io.froe.simulation.StorageNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A log whose NameNode is slow, and whose DataNodes are not. All times are virtual. */
 final class NameNodeLatencyTest {
@@ -86,6 +89,45 @@ final class NameNodeLatencyTest {
         log.simulation.runFor(ofMillis(300));
       }
       assertThat(log.writer.getCurrentFileNumber()).isGreaterThan(5);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/new-segment-with-quorum-abandoned.md",
+      withExceptions = AssertionError.class)
+  void usesANewSegmentThatLosesOneOfFourNodesDuringItsCreation() throws IOException {
+    try (LogFixture log = new LogFixture(LogKind.THREE_OF_FOUR, 1, /* nodeCount= */ 4)) {
+      log.startWriter();
+      delayNameNodeCalls(log, LATENCY);
+      log.simulation.await(log.writer.roll());
+      log.simulation.runFor(ofMillis(750));
+      log.hdfs.getNodes().get(0).pause();
+
+      log.simulation.await(log.writer.roll());
+
+      assertThat(log.writer.getCurrentFileNumber()).isEqualTo(3);
+    }
+  }
+
+  /** The quorum is that of the catalog's log. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/segments-without-spare-replica.md",
+      withExceptions = AssertionError.class)
+  void addsASpareReplicaSoonAfterAFifthNodeStarts() throws IOException {
+    try (LogFixture log = new LogFixture(LogKind.THREE_OF_FOUR, 1, 6, /* rackCount= */ 6)) {
+      log.setValue(LogSettings.SEGMENT_REPLICAS, "5");
+      log.setValue(LogSettings.SEGMENT_ACKNOWLEDGMENTS, "4");
+      List<StorageNode> lateNodes = log.hdfs.getNodes().subList(4, 6);
+      lateNodes.forEach(StorageNode::kill);
+      log.startWriter();
+      log.simulation.runFor(ofSeconds(6));
+      lateNodes.forEach(StorageNode::restart);
+
+      log.simulation.runFor(ofSeconds(15));
+
+      assertThat(log.getCurrentFileNodes()).hasSize(5);
     }
   }
 
