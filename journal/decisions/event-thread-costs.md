@@ -22,7 +22,14 @@ None changes a verdict or the order of events.
 | Links and load ratios are in hash maps, and ties are broken by name as before | Four searches of a sorted map for each peer of each report |
 | A probe's partners are selected by rank | A sort of all DataNodes for each suspect, in every round |
 
+## Urgent events
+
+On 400 real servers, a fence after a takeover took 0.7 s to be seen as durable, and a finished seal 0.2 to 0.3 s to reach the thread. From the fence to the assignment's message, about eight events each waited for the whole queue. They now have their own queue, which runs before each other event.
+
+One order depended on the single queue: `WorkIsolator` records a death before the ranges are reassigned. It now also does so when the fence is durable. An assignment can pass its standby's first heartbeat, and then waits for a retry of 100 ms. The gain is not measured on real machines.
+
 ## Not built
 
-- **A queue in which a recovery's events pass heartbeats.** An assignment needs its standbys' first heartbeats, and one that passed them would wait for a retry of 100 ms.
+- **Feeding heartbeats to the thread one at a time.** Each registration would end its own batch and encode the routes again, and a flood of commits would make all heartbeats late.
 - **Less work for a death.** In `RackLossTest` it takes 8 ms for 200 ranges, and its profile is flat.
+- **A later first snapshot.** It is written on another thread, and shortens the next takeover.

@@ -42,4 +42,4 @@ From the suspicion to a standby's assignment: a catalog sync for the fence, the 
 
 About 8 ms of the event thread for each death, mostly lookups and protobuf builders in code that runs for the first time. The last column suggests that a warm-up with a whole term could save 40%. It is not built.
 
-On 80 real servers, just after a takeover, a fence took 180 to 230 ms to become durable, and a finished seal 120 ms to reach the event thread, which needs no sync. So that thread had a backlog, probably of the servers' first reports; no profile shows it. The end of a batch, its sync and a seal each pass through the same queue. Running them before heartbeats is untried.
+On 80 real servers, just after a takeover, a fence took 180 to 230 ms to become durable, and a finished seal 120 ms to reach the event thread, which needs no sync. So that thread had a backlog, of the servers' first reports. The end of a batch, its sync and a seal each passed through the same queue. They [now pass the heartbeats](event-thread-costs.md).

@@ -117,8 +117,9 @@ public final class WorkIsolator implements CatalogListener {
 
   @Override
   public void onServerFencing(CatalogServer server) {
-    // This runs before the seal can start, and therefore before the ranges are reassigned.
     log.getLoop().execute(() -> recordDeath(server));
+    // The seal's events may pass that one, but follow this, so it precedes the reassignment.
+    log.runWhenDurable(() -> log.getLoop().executeUrgently(() -> recordDeath(server)));
   }
 
   private void recordDeath(CatalogServer server) {

@@ -152,11 +152,12 @@ public final class RecoveryManager implements CatalogListener {
                     .setHasExternalCause(hasExternalCause)
                     .setFailedAtMicros(timelines.takeFailureMicros(server))
                     .setTimeMicros(environment.getWallMicros())));
+    log.openUrgentBatch();
     log.runWhenDurable(
         () -> {
           environment.reachProbe("recovery.fencing-durable");
           // A later event, so that the seals of one sync start together. It precedes their extents.
-          loop.execute(
+          loop.executeUrgently(
               () -> {
                 preparer.prepareReplays(server, /* sealedLog= */ null);
                 preparer.demandOlderLogs(server);
@@ -213,7 +214,7 @@ public final class RecoveryManager implements CatalogListener {
         new SealListener() {
           @Override
           public void acceptExtent(LogExtent extent) {
-            loop.execute(
+            loop.executeUrgently(
                 () -> {
                   if (server.isAwaitingSeal() && !flushedCounters.isEmpty()) {
                     splitQueue.addExtent(incarnation, extent, flushedCounters);
@@ -223,19 +224,19 @@ public final class RecoveryManager implements CatalogListener {
 
           @Override
           public void reportUnreadableFile(IOException failure) {
-            loop.execute(
+            loop.executeUrgently(
                 () -> timelines.setAwaitedHosts(server, AwaitedHostsException.getHostsOf(failure)));
           }
 
           @Override
           public void markRenamed() {
-            loop.execute(() -> unsealedLogs.watchServer(server));
+            loop.executeUrgently(() -> unsealedLogs.watchServer(server));
           }
 
           @Override
           public void markFenced(long fenceNanos) {
             long delayNanos = fenceNanos + leaseWait.toNanos() - environment.getMonotonicNanos();
-            loop.schedule(
+            loop.scheduleUrgently(
                 Duration.ofNanos(Math.max(0, delayNanos)), () -> leaseExpiry.complete(null));
           }
         };
@@ -254,15 +255,15 @@ public final class RecoveryManager implements CatalogListener {
                     listener);
             long sealedAtMicros = environment.getWallMicros();
             environment.reachProbe("recovery.log-sealed");
-            loop.execute(
+            loop.executeUrgently(
                 () -> {
                   timelines.markSealed(server);
                   preparer.prepareReplays(server, sealedLog);
                 });
             leaseExpiry.thenRun(
-                () -> loop.execute(() -> recordSeal(server, sealedLog, sealedAtMicros)));
+                () -> loop.executeUrgently(() -> recordSeal(server, sealedLog, sealedAtMicros)));
           } catch (IOException e) {
-            loop.execute(() -> retrySeal(server, failureCount, e));
+            loop.executeUrgently(() -> retrySeal(server, failureCount, e));
           }
         });
   }
@@ -311,6 +312,7 @@ public final class RecoveryManager implements CatalogListener {
                 death
                     .setIncarnation(server.getIncarnation())
                     .setTimeMicros(environment.getWallMicros())));
+    log.openUrgentBatch();
     environment.reachProbe("recovery.death-appended");
     unsealedLogs.removeServer(server);
     publishSealedLog(server);

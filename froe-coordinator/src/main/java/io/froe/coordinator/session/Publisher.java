@@ -151,6 +151,7 @@ public final class Publisher implements CatalogListener, SessionListener {
     if (session != null) {
       session.hints.mergeFrom(hint);
       markChanged(session);
+      log.openUrgentBatch();
     }
   }
 
@@ -243,11 +244,11 @@ public final class Publisher implements CatalogListener, SessionListener {
     if (pacedCount > 0) {
       isPaused = true;
       log.getLoop()
-          .schedule(
+          .scheduleUrgently(
               PAUSE_PER_SESSION.multipliedBy(pacedCount),
               () -> {
                 isPaused = false;
-                log.openBatch();
+                log.openUrgentBatch();
               });
     }
   }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /**
@@ -45,6 +46,7 @@ public final class CatalogLog {
   private final Queue<Waiter> waiters = new ArrayDeque<>();
   private long durableIndex;
   private boolean isBatchOpen;
+  private boolean isBatchUrgent;
   // Sampled, so that it is constant within one event.
   private boolean isMirrorStalled;
 
@@ -220,6 +222,15 @@ public final class CatalogLog {
     }
   }
 
+  /** Like {@link #openBatch}, but the batch's end and its sync's result are urgent events. */
+  public void openUrgentBatch() {
+    isBatchOpen = true;
+    if (!isBatchUrgent) {
+      isBatchUrgent = true;
+      loop.executeUrgently(this::closeBatch);
+    }
+  }
+
   /** Like {@link #submitOperation}, for a request that has its answer within one event. */
   public <T> CompletableFuture<T> submitRequest(Supplier<T> request) {
     return submitOperation(() -> CompletableFuture.completedFuture(request.get()));
@@ -263,14 +274,22 @@ public final class CatalogLog {
   }
 
   private void closeBatch() {
+    // An urgent event may have closed it.
+    if (!isBatchOpen) {
+      return;
+    }
     batchListeners.forEach(Runnable::run);
+    Executor executor = isBatchUrgent ? loop::executeUrgently : loop;
     isBatchOpen = false;
+    isBatchUrgent = false;
     snapshots.startSnapshotIfDue(this);
     mirror.startWriteIfDue(this);
     long index = catalog.getIndex();
     if (index > durableIndex) {
       // A failure means that the log is fenced, which ends the term.
-      writer.awaitDurable(writer.getAppendPosition()).thenRunAsync(() -> markDurable(index), loop);
+      writer
+          .awaitDurable(writer.getAppendPosition())
+          .thenRunAsync(() -> markDurable(index), executor);
     }
   }
 

@@ -7,8 +7,11 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * The event thread as one term sees it. All state of the term is confined to it. When the term
@@ -23,6 +26,8 @@ public final class EventLoop implements Executor {
   private final Executor eventThread;
   private final Map<Long, CompletableFuture<?>> openCalls = new LinkedHashMap<>();
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+  private final Queue<Runnable> urgentEvents = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean isDrainQueued = new AtomicBoolean();
   private long nextCallId;
 
   public EventLoop(Environment environment, Executor eventThread) {
@@ -41,10 +46,40 @@ public final class EventLoop implements Executor {
   public void execute(Runnable event) {
     eventThread.execute(
         () -> {
+          runUrgentEvents();
           if (!isStopped()) {
             event.run();
           }
         });
+  }
+
+  /**
+   * Runs {@code event} after the earlier urgent events, and before all other queued ones. It is for
+   * the steps of a recovery, which after a takeover would each wait for a report of every server.
+   */
+  public void executeUrgently(Runnable event) {
+    urgentEvents.add(event);
+    // One queued task suffices, and matters only if no other event is queued.
+    if (isDrainQueued.compareAndSet(false, true)) {
+      eventThread.execute(
+          () -> {
+            isDrainQueued.set(false);
+            runUrgentEvents();
+          });
+    }
+  }
+
+  /** Like {@link #executeUrgently}, after {@code delay}. */
+  public void scheduleUrgently(Duration delay, Runnable event) {
+    environment.schedule(delay, () -> executeUrgently(event));
+  }
+
+  private void runUrgentEvents() {
+    for (Runnable event = urgentEvents.poll(); event != null; event = urgentEvents.poll()) {
+      if (!isStopped()) {
+        event.run();
+      }
+    }
   }
 
   public void schedule(Duration delay, Runnable event) {

@@ -265,7 +265,7 @@ final class MirrorLogWriter {
           target.syncedIndex = Math.max(target.syncedIndex, index);
           confirmSyncs();
         },
-        loop);
+        loop::executeUrgently);
   }
 
   /** While the lease is valid, a restore has yet to read the mirror and the logs. */
