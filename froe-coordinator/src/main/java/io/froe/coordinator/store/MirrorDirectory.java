@@ -120,6 +120,12 @@ public final class MirrorDirectory {
         content.loadState().filter(logged -> logged.getIndex() >= lastFileIndex).orElse(null);
     if (catalog == null) {
       catalog = content.applyRecords(loadFiles(onProblem));
+    } else if (lastFileIndex == 0) {
+      // A log keeps a superseded state, and its end mark can also outlast the mirror's stall.
+      onProblem.accept(
+          ("directory=%s has no copy of the catalog, and its log ends at index=%d, so later"
+                  + " confirmed changes may be lost; pass a coordinator's copy with --copy")
+              .formatted(ROOT, catalog.getIndex()));
     }
     if (catalog.getIndex() < lastLoggedIndex) {
       onProblem.accept(

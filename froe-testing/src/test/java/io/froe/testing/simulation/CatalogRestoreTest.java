@@ -463,6 +463,37 @@ final class CatalogRestoreTest {
   }
 
   @Test
+  void reportsALostMirrorWhoseLogHasASupersededState(@TempDir Path directory) throws IOException {
+    stopNodes();
+    Cancellable stall = cluster.stallMirror();
+    runRestore("/lost+found/1");
+    cluster.startStoppedNodes();
+    table.deleteRow("a-1");
+    cluster.getAdmin().awaitRecoveriesRetired();
+    // The state of this takeover needs no dead server's log, whose absence would be a problem.
+    cluster.awaitActiveCoordinator().crash();
+    cluster.runUntil(() -> simulation.getProbeCount("catalog.mirror-log-state") == 2);
+    simulation.runFor(Duration.ofSeconds(1));
+    stall.cancel();
+    SimulatedTable lastTable = cluster.createTable();
+    simulation.runFor(Duration.ofSeconds(1));
+    LocalMirror copy = new LocalMirror(directory);
+    copy.updateFrom(store);
+    stopNodes();
+    store.delete("/catalog");
+    store.delete("/mirror");
+
+    CatalogRestorer.Plan plan = runRestore("/lost+found/2");
+
+    assertThat(plan.problems()).singleElement().asString().contains("/mirror", "--copy");
+    assertThat(plan.keepsAllEdits()).isFalse();
+    assertThat(restoreCatalog(copy).problems()).noneMatch(problem -> problem.contains("--copy"));
+    table.verifyRows();
+    lastTable.putRow("row", "value");
+    lastTable.verifyRows();
+  }
+
+  @Test
   void replacesAMirrorLogThatWasDeleted() throws IOException {
     Cancellable stall = cluster.stallMirror();
     cluster.getProcess(table.findOwner("a")).crash();
