@@ -94,7 +94,7 @@ inline damage_replica(i) {
   stored_length[i] = synced_length[i];
   if
   :: is_damage_noticed[i] = 1
-  :: is_damage_noticed[i] = 1; noted_length[i] = ABSENT /* also an empty or unreadable disk */
+  :: is_damage_noticed[i] = 1; noted_length[i] = ABSENT /* also an empty disk */
   :: DAMAGE_COUNT <= 2
   fi
 }

@@ -2,14 +2,16 @@
 
 **Found by.** An independent check.
 
-**Symptom.** All hosts return from a power loss. One DataNode has a failed volume, or gets EIO from its segment files. The ranges of the logs that were open on it served no read, although three replicas were intact. The verdict suggested `declare-lost`, which refuses because the node responds.
+**Symptom.** All hosts return from a power loss. One DataNode has a failed volume, or gets EIO from its segment files. The ranges of the logs that were open on it serve no read, although three replicas are intact. The verdict suggests `declare-lost`, which skips the node because it responds.
 
-**Cause.** `ReplicaLossCheck` and `ReplicaSet.findReplica` answered the fence with a plain error. `FenceRound` counted an error as a silent host, and `SealedLength` needs four responses after a reboot.
+**Cause.** `FenceRound` counts the node's error as a missing response, and `SealedLength` needs four responses after a reboot.
 
-**Fix.** Those two errors set `SegmentResponse.is_replica_unreadable`, and the sealer counts the response like that of an empty disk: model L's noticed damage. It fences nothing, and the seal still needs two undamaged replicas. `accept-loss` still takes the replica for one that may return.
+**Failed attempt.** 4dfe766e counted an unreadable replica like an empty disk. An independent check then lost an acknowledged row: A, B and C had acknowledged it while D lagged, A returned with an image too recent for the disk counter, and B and C had read errors until their next restart. The seal ended at the length of A and D, and `admin check` reported no problem.
 
-**Tests.** `UnreadableReplicaTest`, and `DataNodeChangesIT.startsWithAFailedVolumeAndReportsNoLossOfItsReplicas` for the response of a real DataNode.
+Counting it only beside three undamaged replicas is unsafe too. Two such images and a lagging replica look exactly like three intact ones, and the write is then only on the unreadable disk.
 
-**Cost.** An unreadable disk counts among the two damaged ones that a seal tolerates.
+**Open.** An unreadable replica is a missing response again, so the seal waits as for an absent host. Its message and the [runbook](../../docs/runbook.md#declare-a-host-lost) name the remedies: repair the disk and restart the DataNode, or stop the DataNode and declare it lost. `SegmentResponse.is_replica_unreadable` only selects that message.
 
-**Left.** A log that is written as HDFS files still waits. So does an error that begins after the DataNode has loaded the replica, until the node restarts: it may be transient, like a lack of file descriptors.
+**Tests.** In `UnreadableReplicaTest`, `keepsWritesThatOnlyUnreadableReplicasHold` loses writes with the attempt, with one unreadable disk and with two. `sealsOnceTheUnreadableNodesAreDeclaredLost` has the declaration. `sealsBesideAnUnreadableDisk` is expected to fail.
+
+**Cost.** After a power loss of all hosts, one unreadable disk needs an operator.

@@ -71,6 +71,11 @@ public final class SimulatedSegmentDisk implements SegmentDisk {
     filesByName.values().forEach(file -> file.isUnreadable = true);
   }
 
+  /** Reverts {@link #failExistingFileReads}. */
+  public void restoreFileReads() {
+    filesByName.values().forEach(file -> file.isUnreadable = false);
+  }
+
   @Override
   public void readUncached(String name, long position, byte[] bytes, int length)
       throws IOException {

@@ -216,9 +216,14 @@ final class FenceRound {
       ReplicaReport report = environment.await(request.report);
       responses.add(new Response(request.replica, report));
       outcomes.add("node=" + node + " responded with " + report);
-    } catch (ReplicaLostException | ReplicaUnreadableException e) {
+    } catch (ReplicaLostException e) {
       lostNodeNames.add(node);
       outcomes.add(e.getMessage());
+    } catch (ReplicaUnreadableException e) {
+      // Not a response: only this replica may have the bytes that contradict an old image.
+      silentHosts.add(request.replica.getIdentity().host());
+      outcomes.add(
+          e.getMessage() + " (repair its disk and restart it, or stop it before declare-lost)");
     } catch (IOException e) {
       silentHosts.add(request.replica.getIdentity().host());
       outcomes.add("node=" + node + " failed with " + e);

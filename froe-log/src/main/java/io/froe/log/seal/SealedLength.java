@@ -26,7 +26,7 @@ final class SealedLength {
    *
    * @param reports of the replicas in which no corruption has been found
    * @param validLengths the offset of the first corrupt chunk of each other replica; 0 if it is
-   *     lost or unreadable
+   *     lost
    * @param hasWaited whether the missing replicas have had time to contradict the others
    */
   static OptionalLong findUpperBound(

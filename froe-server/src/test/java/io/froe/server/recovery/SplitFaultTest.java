@@ -231,14 +231,18 @@ class SplitFaultTest extends RecoveryTestBase {
     assertRecovered();
   }
 
-  @Test
-  void needsCallsInProportionToTasksAndNotToRanges() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void needsCallsInProportionToTasksAndNotToRanges(boolean hasLocators) throws IOException {
     startCluster(Map.of());
     for (long id = 10; id < 110; id++) {
       expectedRowsByRange.put(id, new TreeMap<>());
       log.writeEdits(id, 3, expectedRowsByRange.get(id));
     }
-    log.removeLocators();
+    log.getSealedLog();
+    if (!hasLocators) {
+      log.removeLocators();
+    }
     List<String> openedPaths = new ArrayList<>();
     cluster.hdfs.addFaultInjector(
         (process, operation, path) -> {
@@ -256,7 +260,7 @@ class SplitFaultTest extends RecoveryTestBase {
     assertRecovered();
 
     long taskCount = getProgress().taskCount();
-    assertThat(openedPaths).hasSize((int) taskCount);
+    assertThat(openedPaths).hasSize(hasLocators ? 0 : (int) taskCount);
     assertThat(cluster.network.getCallCount("ReadResponse")).isLessThanOrEqualTo(taskCount);
     assertThat(cluster.network.getCallCount("WatchOutputs")).isLessThanOrEqualTo(taskCount + 1);
     assertThat(cluster.network.getCallCount("ClaimTasks")).isLessThanOrEqualTo(taskCount + 12);
