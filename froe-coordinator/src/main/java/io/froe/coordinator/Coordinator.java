@@ -55,6 +55,9 @@ public final class Coordinator {
   /** Longer than a NameNode failover. */
   private static final Duration STORE_SILENCE_TIMEOUT = Duration.ofSeconds(15);
 
+  /** Added to the session timeout, after which a successor has noticed an outage too. */
+  private static final Duration ELECTION_REFRESH_MARGIN = Duration.ofSeconds(30);
+
   private static final Duration CONNECTION_INTERVAL = Duration.ofSeconds(5);
   private static final Duration MIRROR_CHECK_INTERVAL = Duration.ofSeconds(5);
   private static final Duration MIRROR_STALL_TIMEOUT = Duration.ofSeconds(18);
@@ -368,33 +371,49 @@ public final class Coordinator {
   }
 
   private void endTerm() {
-    if (activeTerm.isPresent()) {
+    boolean wasActive = activeTerm.isPresent();
+    if (wasActive) {
       activeTerm = Optional.empty();
       process.splitQueue().deactivate();
       environment.reachProbe("coordinator.superseded");
       logger.warn("Another coordinator has taken over; continuing as a standby");
     }
-    scheduleTakeover();
+    scheduleTakeover(wasActive);
   }
 
   /**
    * Waits for a session with the lock service and then a moment, so that the notice of a lost
-   * election arrives before a takeover that it would undo.
+   * election arrives before a takeover that it would undo. If {@code wasActive}, it also waits for
+   * an answer of the lock service: while that hangs, the successor may be elected too.
    */
-  private void scheduleTakeover() {
-    boolean hasSession = reachesLockService();
+  private void scheduleTakeover(boolean wasActive) {
+    if (!reachesLockService()) {
+      environment.schedule(
+          TAKEOVER_RETRY_DELAY, () -> eventThread.execute(() -> scheduleTakeover(wasActive)));
+      return;
+    }
+    scheduleRefreshCheck(
+        wasActive ? lockService.refreshElection() : CompletableFuture.completedFuture(null),
+        process.settings().get(RuntimeSettings.LOCK_SESSION_TIMEOUT).plus(ELECTION_REFRESH_MARGIN));
+  }
+
+  /** Takes over without {@code refresh} after {@code timeout}, as the successor may have failed. */
+  private void scheduleRefreshCheck(CompletableFuture<Void> refresh, Duration timeout) {
     environment.schedule(
         TAKEOVER_RETRY_DELAY,
-        () ->
-            eventThread.execute(
-                () -> {
-                  if (hasSession) {
-                    hasTerm = false;
-                    startTakeoverIfElected();
-                  } else {
-                    scheduleTakeover();
-                  }
-                }));
+        () -> {
+          // Read here, so that the refresh's update of `isElected` precedes the task below.
+          boolean isRefreshed = refresh.isDone();
+          eventThread.execute(
+              () -> {
+                if (isRefreshed || !isElected || timeout.isNegative()) {
+                  hasTerm = false;
+                  startTakeoverIfElected();
+                } else {
+                  scheduleRefreshCheck(refresh, timeout.minus(TAKEOVER_RETRY_DELAY));
+                }
+              });
+        });
   }
 
   private void scheduleConnections(Transport serverTransport) {

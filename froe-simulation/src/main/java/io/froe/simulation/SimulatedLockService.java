@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -41,6 +42,7 @@ public final class SimulatedLockService {
   private final Map<String, Duration> notificationDelaysByHost = new HashMap<>();
   private Set<Long> lockedIncarnations = Set.of();
   private boolean isAvailable = true;
+  private long hangDetectionNanos = Long.MIN_VALUE;
 
   public SimulatedLockService(Simulation simulation, Duration sessionTimeout) {
     this.simulation = simulation;
@@ -78,6 +80,12 @@ public final class SimulatedLockService {
   public void setAvailable(boolean isServiceAvailable) {
     simulation.writeTrace(() -> "lock service available=" + isServiceAvailable);
     isAvailable = isServiceAvailable;
+  }
+
+  /** Becomes unavailable, which the clients notice only after {@code detectionDelay}. */
+  public void startHang(Duration detectionDelay) {
+    setAvailable(false);
+    hangDetectionNanos = simulation.getNowNanos() + detectionDelay.toNanos();
   }
 
   public void setHostReachable(String host, boolean isReachable) {
@@ -125,6 +133,7 @@ public final class SimulatedLockService {
     }
     for (Session session : sessions) {
       session.watches.forEach(Watch::notifyChange);
+      session.completeRefreshes();
     }
   }
 
@@ -133,6 +142,7 @@ public final class SimulatedLockService {
     private final Set<Long> requestedLocks = new TreeSet<>();
     private final Set<Long> heldLocks = new TreeSet<>();
     private final List<Watch<?>> watches = new ArrayList<>();
+    private final List<CompletableFuture<Void>> pendingRefreshes = new ArrayList<>();
     private @Nullable String candidateEndpoint;
     private @Nullable Function<String, LeaderMonitor> monitorFactory;
     private @Nullable LeaderMonitor monitor;
@@ -155,14 +165,21 @@ public final class SimulatedLockService {
 
     @Override
     public Cancellable watchServerLocks(Consumer<Optional<Set<Long>>> listener) {
-      return addWatch(
-          null, () -> isConnected() ? Optional.of(lockedIncarnations) : Optional.empty(), listener);
+      return addWatch(null, this::findLockHolders, listener);
     }
 
     @Override
     public void joinElection(String endpoint, Consumer<Boolean> leadershipListener) {
       candidateEndpoint = endpoint;
       addWatch(false, this::findLeadership, leadershipListener);
+    }
+
+    @Override
+    public CompletableFuture<Void> refreshElection() {
+      CompletableFuture<Void> refresh = new CompletableFuture<>();
+      pendingRefreshes.add(refresh);
+      completeRefreshes();
+      return refresh;
     }
 
     @Override
@@ -182,6 +199,19 @@ public final class SimulatedLockService {
                   ? electionQueue.get(0).candidateEndpoint
                   : null,
           endpointListener);
+    }
+
+    private void completeRefreshes() {
+      if (isConnected()) {
+        pendingRefreshes.forEach(refresh -> refresh.complete(null));
+        pendingRefreshes.clear();
+      }
+    }
+
+    private Optional<Set<Long>> findLockHolders() {
+      return isConnected() || simulation.getNowNanos() < hangDetectionNanos
+          ? Optional.of(lockedIncarnations)
+          : Optional.empty();
     }
 
     private @Nullable Boolean findLeadership() {

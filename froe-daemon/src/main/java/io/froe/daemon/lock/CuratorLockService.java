@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -170,6 +171,18 @@ public final class CuratorLockService implements LockService, AutoCloseable {
             sessionTimeout,
             endpoint,
             leadershipListener));
+  }
+
+  @Override
+  public CompletableFuture<Void> refreshElection() {
+    CompletableFuture<Void> refresh = new CompletableFuture<>();
+    executor.execute(
+        () -> {
+          Iterables.filter(reconcilers, Election.class)
+              .forEach(election -> election.completeAfterNextRun(refresh));
+          queueRun();
+        });
+    return refresh;
   }
 
   @Override

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.curator.framework.CuratorFramework;
@@ -36,8 +37,8 @@ import org.slf4j.LoggerFactory;
  * LeaderMonitor} finds a fault, or when the leader lacks the cluster's version.
  *
  * <p>The only standby leads at once when the leader's host is silent, and acquires the node when
- * ZooKeeper answers again. That needs the same evidence, so it adds no cycle of failovers. If the
- * evidence is gone by then, the node's owner leads again.
+ * ZooKeeper answers again. If the evidence is gone by then, the node's owner leads again. Until
+ * then both lead, so a fenced one waits for {@link #completeAfterNextRun} before it takes over.
  */
 final class Election implements Reconciler {
   private static final Logger logger = LoggerFactory.getLogger(Election.class);
@@ -59,6 +60,7 @@ final class Election implements Reconciler {
   private boolean isLeader;
   private final Stopwatch sinceOnlyStandby = Stopwatch.createUnstarted();
 
+  private final List<CompletableFuture<Void>> pendingRefreshes = new ArrayList<>();
   private boolean hasSeenLeader;
   private long probedLeaderZxid = -1;
   private volatile @Nullable LeaderMonitor leaderMonitor;
@@ -89,6 +91,17 @@ final class Election implements Reconciler {
 
   @Override
   public void reconcileState() throws Exception {
+    reconcileLeadership();
+    pendingRefreshes.forEach(refresh -> refresh.complete(null));
+    pendingRefreshes.clear();
+  }
+
+  /** Completes {@code refresh} after the next run in which all ZooKeeper operations succeed. */
+  void completeAfterNextRun(CompletableFuture<Void> refresh) {
+    pendingRefreshes.add(refresh);
+  }
+
+  private void reconcileLeadership() throws Exception {
     Stat parent = client.checkExists().forPath(electionPath);
     if (parent == null) {
       parent = new Stat();

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import javax.security.auth.login.AppConfigurationEntry;
 import javax.security.auth.login.Configuration;
@@ -124,6 +125,22 @@ class CuratorLockServiceTest {
     } finally {
       LogManager.getLogger(CuratorLockService.class).removeAppender(appender);
     }
+  }
+
+  @Test
+  void refreshesTheElectionOnlyWhenZooKeeperAnswers() throws Exception {
+    List<Boolean> leadership = new CopyOnWriteArrayList<>();
+    CuratorLockService service = connectService("30s");
+    service.joinElection(formatEndpoint(1), leadership::add);
+    assertThat(service.refreshElection()).succeedsWithin(TIMEOUT);
+    assertThat(leadership).containsExactly(true);
+    zooKeeper.shutdown();
+
+    CompletableFuture<Void> refresh = service.refreshElection();
+
+    assertThat(Polling.pollUntil(Duration.ofMillis(500), refresh::isDone)).isFalse();
+    startZooKeeper("first");
+    assertThat(refresh).succeedsWithin(TIMEOUT);
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.froe.runtime.lock;
 import io.froe.runtime.Cancellable;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
@@ -26,6 +27,12 @@ public interface LockService {
    * session has expired or another candidate was elected.
    */
   void joinElection(String endpoint, Consumer<Boolean> leadershipListener);
+
+  /**
+   * Completes once the lock service has answered a check of the election that began after this
+   * call, and the leadership listener has the result. Follows {@link #joinElection}.
+   */
+  CompletableFuture<Void> refreshElection();
 
   /** If elected, lets another candidate be elected instead, and stays a candidate. */
   void yieldLeadership();

@@ -85,6 +85,33 @@ class SilentRackTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fencedCoordinatorDefersItsTakeoverWhileZooKeeperHangs(boolean crashesSuccessor)
+      throws IOException {
+    try (LoadedCluster loaded = startWithFailover(5)) {
+      SimulatedCluster cluster = loaded.cluster;
+      Simulation simulation = cluster.getSimulation();
+      long earlierCount = simulation.getProbeCount("coordinator.activated");
+      cluster.getLockService().startHang(Duration.ofSeconds(10));
+      cluster.setLinkOpen("coordinator-0", "coordinator-1", false);
+
+      simulation.runFor(Duration.ofSeconds(15));
+
+      assertThat(simulation.getProbeCount("coordinator.activated")).isEqualTo(earlierCount + 1);
+      if (crashesSuccessor) {
+        cluster.awaitActiveCoordinator().crash();
+      }
+      simulation.runFor(Duration.ofSeconds(90));
+      assertThat(simulation.getProbeCount("coordinator.activated"))
+          .as("activations after the timeout of the election's refresh")
+          .isEqualTo(earlierCount + 2);
+      assertThat(loaded.measureMaxLatency(2)).isLessThan(1);
+      cluster.setLinkOpen("coordinator-0", "coordinator-1", true);
+      cluster.getLockService().setAvailable(true);
+    }
+  }
+
   @Test
   void fencesOneRoundTripAfterTheActivation() throws IOException {
     try (LoadedCluster loaded = startWithFailover(8)) {
