@@ -38,9 +38,16 @@ final class HdfsReadableFile implements ReadableFile {
   /** What all files of one store share. */
   record Context(
       DFSClient client,
+      String dataPathPrefix,
       DataNodeProber prober,
       BlockFetcher fetcher,
-      HedgedReader<DatanodeInfo> hedgedReader) {}
+      HedgedReader<DatanodeInfo> hedgedReader) {
+    LocatedBlocks locateBlocks(String path) throws IOException {
+      return path.startsWith(dataPathPrefix)
+          ? DataFileOpens.locateBlocks(client, path)
+          : client.getLocatedBlocks(path, 0, Long.MAX_VALUE);
+    }
+  }
 
   private interface BlockRead {
     void readBlock(long position, ByteBuffer output) throws IOException;
@@ -67,7 +74,7 @@ final class HdfsReadableFile implements ReadableFile {
 
   /** Opens all bytes of a closed file, or the visible bytes of an open one. */
   static HdfsReadableFile openFile(Context context, String path) throws IOException {
-    LocatedBlocks locations = context.client().getLocatedBlocks(path, 0, Long.MAX_VALUE);
+    LocatedBlocks locations = context.locateBlocks(path);
     LocatedBlock last = locations.getLastLocatedBlock();
     long length =
         last == null || locations.isLastBlockComplete()
@@ -124,7 +131,7 @@ final class HdfsReadableFile implements ReadableFile {
             if (!isCredentialFailure(block, e)) {
               throw e;
             }
-            locations = context.client().getLocatedBlocks(path, 0, Long.MAX_VALUE);
+            locations = context.locateBlocks(path);
             fetchBytes(findBlock(start), nodes[replicaIndex], start, output.clear());
           }
         });
@@ -180,7 +187,7 @@ final class HdfsReadableFile implements ReadableFile {
     List<DatanodeInfo> corruptNodes = new CopyOnWriteArrayList<>();
     for (boolean isLastRound : new boolean[] {false, true}) {
       if (isLastRound) {
-        locations = context.client().getLocatedBlocks(path, 0, Long.MAX_VALUE);
+        locations = context.locateBlocks(path);
       }
       LocatedBlock block = findBlock(position);
       BiConsumer<DatanodeInfo, IOException> onFailure =

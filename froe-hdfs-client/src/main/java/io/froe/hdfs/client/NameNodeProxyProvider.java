@@ -36,17 +36,21 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NameNodeProxyProvider<T> extends ConfiguredFailoverProxyProvider<T> {
   private static final Method ADD_BLOCK_METHOD = findMethod("addBlock");
+  private static final Method GET_BLOCK_LOCATIONS_METHOD = findMethod("getBlockLocations");
   private static final Method FSYNC_METHOD = findMethod("fsync");
   private static final Method COMPLETE_METHOD = findMethod("complete");
   private static final Method RENAME_METHOD = findMethod("rename2");
   private static final ImmutableSet<Method> PIPELINE_RECOVERY_METHODS =
       ImmutableSet.of(findMethod("updateBlockForPipeline"), findMethod("getAdditionalDatanode"));
 
-  /** Background calls can queue for seconds, and their retries would only lengthen that queue. */
+  /** Marked calls can queue for seconds, and their retries would only lengthen that queue. */
   private static final int MAX_BACKGROUND_TIMEOUT_FACTOR = 8;
 
   private static final class NameNodeCallHandler extends ProbingCallHandler {
     private final boolean isBackground;
+
+    /** Has its own timeout and probe, so that no other call waits for a queued open. */
+    private final ProbingCallHandler openHandler;
 
     NameNodeCallHandler(Object target, String address, Duration callTimeout, boolean isBackground) {
       super(
@@ -55,11 +59,27 @@ public final class NameNodeProxyProvider<T> extends ConfiguredFailoverProxyProvi
           callTimeout,
           callTimeout.multipliedBy(isBackground ? MAX_BACKGROUND_TIMEOUT_FACTOR : 1));
       this.isBackground = isBackground;
+      openHandler =
+          new ProbingCallHandler(
+              target,
+              address,
+              callTimeout,
+              callTimeout.multipliedBy(MAX_BACKGROUND_TIMEOUT_FACTOR));
+    }
+
+    @Override
+    public void close() {
+      openHandler.closeGuard();
+      super.close();
     }
 
     @Override
     public @Nullable Object invoke(Object proxy, Method method, Object[] arguments)
         throws Throwable {
+      if (method.equals(GET_BLOCK_LOCATIONS_METHOD)
+          && DataFileOpens.isMarked(CallerContext.getCurrent())) {
+        return openHandler.invoke(proxy, method, arguments);
+      }
       if (PIPELINE_RECOVERY_METHODS.contains(method)) {
         // Without the interrupt, Hadoop repeats the call and the sync blocks until its timeout.
         Thread.currentThread().interrupt();

@@ -16,6 +16,7 @@ import io.froe.runtime.filestore.PlacementPreference;
 import io.froe.runtime.filestore.ReadableFile;
 import io.froe.runtime.filestore.ReplicaCount;
 import io.froe.runtime.filestore.ReplicaVerification;
+import io.froe.runtime.filestore.StorePaths;
 import io.froe.runtime.filestore.UnlistedReplicasException;
 import io.froe.runtime.filestore.VerificationAge;
 import io.froe.runtime.filestore.WritableFile;
@@ -150,7 +151,11 @@ final class PlainHdfsStore implements FileStore, Closeable {
     hedgedReader.startChecks(timer);
     readContext =
         new HdfsReadableFile.Context(
-            client, prober, new BlockFetcher(client, configuration), hedgedReader);
+            client,
+            resolvePath(StorePaths.DATA_ROOT) + "/",
+            prober,
+            new BlockFetcher(client, configuration),
+            hedgedReader);
   }
 
   SegmentMetadata createSegmentMetadata() {

@@ -70,8 +70,13 @@ class ProbingCallHandler implements RpcInvocationHandler {
 
   @Override
   public void close() {
-    guard.close();
+    closeGuard();
     RPC.stopProxy(target);
+  }
+
+  /** Closes a handler whose {@code target} another handler stops. */
+  void closeGuard() {
+    guard.close();
   }
 
   private @Nullable Object sendProbe(

@@ -1,6 +1,7 @@
 package io.froe.hdfs.namenode;
 
 import io.froe.hdfs.client.BackgroundCalls;
+import io.froe.hdfs.client.DataFileOpens;
 import java.util.Map;
 import org.apache.hadoop.ipc.FairCallQueue;
 import org.apache.hadoop.ipc.ProcessingDetails;
@@ -8,8 +9,9 @@ import org.apache.hadoop.ipc.RpcScheduler;
 import org.apache.hadoop.ipc.Schedulable;
 
 /**
- * Puts {@link BackgroundCalls} in a queue of their own, so that the calls of a recovery pass those
- * of all flushes. Hadoop creates it by reflection. Thread-safe.
+ * Puts {@link DataFileOpens} and {@link BackgroundCalls} in a queue each, so that the calls of logs
+ * and of the catalog pass both, and opens pass all flushes. Hadoop creates it by reflection.
+ * Thread-safe.
  */
 public final class CallPriorities implements RpcScheduler {
   /** Returns the Hadoop properties of a NameNode that listens on {@code port}. */
@@ -21,17 +23,21 @@ public final class CallPriorities implements RpcScheduler {
         prefix + "scheduler.impl",
         CallPriorities.class.getName(),
         prefix + "scheduler.priority.levels",
-        "2",
+        "3",
         prefix + "faircallqueue.multiplexer.weights",
-        "15,1",
+        // An empty queue passes its turn to the next one.
+        "45,1,2",
         // For each handler. A full queue would stop the reading of all calls.
         "ipc.server.handler.queue.size",
-        "8192");
+        "12288");
   }
 
   @Override
   public int getPriorityLevel(Schedulable call) {
-    return BackgroundCalls.isMarked(call.getCallerContext()) ? 1 : 0;
+    if (BackgroundCalls.isMarked(call.getCallerContext())) {
+      return 2;
+    }
+    return DataFileOpens.isMarked(call.getCallerContext()) ? 1 : 0;
   }
 
   @Override

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.froe.hdfs.client.BackgroundCalls;
+import io.froe.hdfs.client.DataFileOpens;
 import io.froe.runtime.process.Polling;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
@@ -19,6 +21,7 @@ import org.apache.hadoop.ipc.proto.RefreshCallQueueProtocolProtos.RefreshCallQue
 import org.apache.hadoop.ipc.proto.RefreshCallQueueProtocolProtos.RefreshCallQueueRequestProto;
 import org.apache.hadoop.ipc.protocolPB.RefreshCallQueueProtocolPB;
 import org.apache.hadoop.ipc.protocolPB.RefreshCallQueueProtocolServerSideTranslatorPB;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 final class CallPrioritiesTest {
@@ -29,6 +32,21 @@ final class CallPrioritiesTest {
 
   @Test
   void servesACallBeforeTheBackgroundCallsThatPrecedeIt() throws Exception {
+    assertLastCallIsServedFirst(BackgroundCalls.CONTEXT, /* lastContext= */ null);
+  }
+
+  @Test
+  void servesACallBeforeTheOpensThatPrecedeIt() throws Exception {
+    assertLastCallIsServedFirst(DataFileOpens.CONTEXT, /* lastContext= */ null);
+  }
+
+  @Test
+  void servesAnOpenBeforeTheBackgroundCallsThatPrecedeIt() throws Exception {
+    assertLastCallIsServedFirst(BackgroundCalls.CONTEXT, DataFileOpens.CONTEXT);
+  }
+
+  private static void assertLastCallIsServedFirst(
+      CallerContext queuedContext, @Nullable CallerContext lastContext) throws Exception {
     Configuration configuration = new Configuration();
     CallPriorities.getDefaults(/* port= */ 0).forEach(configuration::set);
     RPC.setProtocolEngine(
@@ -42,7 +60,8 @@ final class CallPrioritiesTest {
                 RefreshCallQueueProtocolService.newReflectiveBlockingService(
                     new RefreshCallQueueProtocolServerSideTranslatorPB(
                         () -> {
-                          servedMarks.add(BackgroundCalls.isMarked(CallerContext.getCurrent()));
+                          servedMarks.add(
+                              Objects.equals(queuedContext, CallerContext.getCurrent()));
                           Uninterruptibles.awaitUninterruptibly(release);
                         })))
             .setBindAddress("127.0.0.1")
@@ -55,7 +74,7 @@ final class CallPrioritiesTest {
     ExecutorService callers = Executors.newCachedThreadPool();
     try {
       for (int index = 0; index <= BACKGROUND_CALL_COUNT; index++) {
-        CallerContext context = index < BACKGROUND_CALL_COUNT ? BackgroundCalls.CONTEXT : null;
+        CallerContext context = index < BACKGROUND_CALL_COUNT ? queuedContext : lastContext;
         var unused =
             callers.submit(
                 () -> {
@@ -75,7 +94,7 @@ final class CallPrioritiesTest {
 
       Polling.waitUntil(
           "all calls are served", TIMEOUT, () -> servedMarks.size() > BACKGROUND_CALL_COUNT);
-      // One was running, and the background queue may have had its turn.
+      // One was running, and the lower queue may have had its turn.
       assertThat(servedMarks.indexOf(false)).isBetween(1, 2);
     } finally {
       release.countDown();

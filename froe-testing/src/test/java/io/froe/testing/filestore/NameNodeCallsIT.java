@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.froe.cli.cluster.Node;
 import io.froe.hdfs.client.BackgroundCalls;
+import io.froe.hdfs.client.DataFileOpens;
 import io.froe.hdfs.client.HdfsFileStore;
 import io.froe.hdfs.client.HdfsSettings;
+import io.froe.runtime.filestore.StorePaths;
 import io.froe.runtime.filestore.WritableFile;
 import io.froe.testing.filestore.RecordingRpcProxy.Call;
 import java.io.IOException;
@@ -63,14 +65,30 @@ class NameNodeCallsIT {
 
   @Test
   void writesADataFileWithThreeBackgroundCalls() throws IOException {
-    writeAndClose(store.createDataFile("/data"));
+    writeAndClose(store.createDataFile("/flushed"));
 
     List<Call> calls = takeCalls();
     assertThat(calls).extracting(Call::method).containsExactly("create", "addBlock", "complete");
     assertThat(calls)
         .extracting(Call::callerContext)
         .containsOnly(BackgroundCalls.CONTEXT.getContext());
-    assertClosedWithContent("/data");
+    assertClosedWithContent("/flushed");
+  }
+
+  @Test
+  void marksTheOpensOfDataFilesOnly() throws IOException {
+    String dataPath = StorePaths.getDataFile(/* incarnation= */ 1, /* fileNumber= */ 1);
+    hdfs.store.createDirectories(StorePaths.getDataDirectory(/* incarnation= */ 1));
+    writeAndClose(hdfs.store.createDataFile(dataPath));
+    writeAndClose(hdfs.store.createCatalogFile("/snapshot"));
+
+    store.openSelfCheckedFile(dataPath).close();
+    store.openFile(dataPath).close();
+    store.openFile("/snapshot").close();
+
+    Call markedCall = new Call("getBlockLocations", DataFileOpens.CONTEXT.getContext());
+    assertThat(takeCalls())
+        .containsExactly(markedCall, markedCall, new Call("getBlockLocations", ""));
   }
 
   /** The marker of a segment is such a file. */

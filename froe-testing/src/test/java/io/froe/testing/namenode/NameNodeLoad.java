@@ -1,6 +1,7 @@
 package io.froe.testing.namenode;
 
 import io.froe.hdfs.client.BackgroundCalls;
+import io.froe.hdfs.client.DataFileOpens;
 import io.froe.hdfs.version.DataNodeVersions;
 import io.froe.runtime.Environment;
 import io.froe.runtime.process.DaemonThreads;
@@ -87,6 +88,7 @@ public final class NameNodeLoad {
     switch (phase) {
       case "steady" -> {}
       case "flush" -> startFlushes();
+      case "open" -> startOpens();
       case "stop" -> flushGeneration.incrementAndGet();
       case "segments" -> startSegments();
       case "reports" -> startReports();
@@ -166,6 +168,29 @@ public final class NameNodeLoad {
             CallerContext.setCurrent(BACKGROUND);
             while (flushGeneration.get() == generation) {
               statistics.timeCall("data file", () -> writeFile(server, directory, false));
+            }
+            return true;
+          });
+    }
+  }
+
+  private void startOpens() throws Exception {
+    long generation = flushGeneration.incrementAndGet();
+    writeFile(servers.get(0), "/load/data/0", /* isMarker= */ false);
+    String path =
+        "/load/data/0/"
+            + servers
+                .get(0)
+                .getListing("/load/data/0", HdfsFileStatus.EMPTY_NAME, false)
+                .getPartialListing()[0]
+                .getLocalName();
+    for (int index = 0; index < SERVER_COUNT * FLUSH_THREAD_COUNT; index++) {
+      ClientProtocol server = servers.get(index % SERVER_COUNT);
+      startThread(
+          () -> {
+            CallerContext.setCurrent(IS_PREVIOUS_RELEASE ? null : DataFileOpens.CONTEXT);
+            while (flushGeneration.get() == generation) {
+              statistics.timeCall("open", () -> server.getBlockLocations(path, 0, Long.MAX_VALUE));
             }
             return true;
           });
