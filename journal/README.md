@@ -14,6 +14,15 @@
 | [The machine test](measurements/machine-test.md) | Separate machines showed slow exit detection, a false eviction and page faults; the p99 under flushes is open |
 | [400 servers](measurements/400-servers.md) | The questions of the run on separate machines |
 | [Where the time goes](measurements/where-the-time-goes.md) | On 400 servers, a recovery waited for series of NameNode calls while the workers were 38% idle |
+| [The heal of a rack on 400 servers](measurements/rack-heal-on-400-servers.md) | From 6.6 s to 3.35 s, and from 15 s to 8.9 s with the control roles. Busy hosts and the event thread bound the rest |
+| [Round trips of a seal](decisions/seal-round-trips.md) | A rename and one listing, for any number of files |
+| [A warm takeover](decisions/warm-takeover.md) | A standby reads the log's tail itself, without the NameNode |
+| [The coordinator's fan-out](decisions/recovery-fan-out.md) | Paced messages, and an index of standbys |
+| [The event thread's costs](decisions/event-thread-costs.md) | Fewer thread starts, and less work for each death |
+| [Overlapped takeovers](decisions/takeover-overlap.md) | From 58 NameNode round trips to 14 |
+| [A slow cluster](decisions/slow-cluster.md) | Late work is used, and busy nodes stay |
+| [The NameNode's load](decisions/namenode-load.md) | Flushes make half the calls, and yield to recoveries |
+| [Simulated costs](decisions/simulated-costs.md) | The simulation counts NameNode calls and events, and recovers 400 servers |
 | [Speculative splitting](decisions/speculative-splitting.md) | Gained 0.4 s; removed in favor of standbys |
 | [Early writes](decisions/early-writes.md) | A recovering range accepts blind writes before its replay ends |
 | [Rack loss](decisions/rack-loss.md) | From 39 s to 13 s on 400 servers; the fetch and the slowest owner dominated |
@@ -48,7 +57,7 @@
 | [A truncated catalog](decisions/truncated-catalog.md) | Names outside the log reveal it, and it is refused |
 | [Writes behind a log without a proven end](decisions/death-before-seal.md) | A death before the seal, uncommitted spills, and stamps in API tokens |
 | [Serving through a NameNode outage](decisions/namenode-outage.md) | A server commits its time limit before it uses a long directory check |
-| [The mirror's log](decisions/mirror-log.md) | A second log, opened at a stall, publishes recoveries |
+| [The mirror's log](decisions/mirror-log.md) | An open log of the records that the mirror lacks publishes recoveries |
 | [The catalog's mirror](decisions/catalog-mirror.md) | An asynchronous copy that deletions wait for, copied in turn to each coordinator's disk |
 | [Change files](decisions/change-files.md) | Positions are commit times. Changes are recovered after the heal, and drops are expanded after their flush |
 | [Comparing and testing two sites](decisions/replica-verification-across-sites.md) | Checksums of row groups, with samples of the rows that differ. Sequential writers make the lost writes a suffix |
@@ -189,22 +198,16 @@
 - [Steps of all clocks of under a minute each hid cells early](bugs/clock-steps-add-up.md)
 - [After a power loss, one unreadable replica blocks the seal](bugs/failed-volume-blocks-seal.md)
 - [After a forced switch, a metrics table has samples that label matchers miss](bugs/forced-switch-hides-series.md)
-- [DataNodes refuse log files, and the verdict names no lack of space](bugs/full-datanodes-unreported.md)
-- [Idle streams fill a relay's budget](bugs/idle-streams-fill-relay.md)
-- [A seal makes NameNode calls for each closed file](bugs/seal-waits-for-closed-files.md)
-- [A delay of 250 ms counts as a leader's silence](bugs/short-delay-counts-as-silence.md)
-- [A log abandons new files because the NameNode is slow](bugs/slow-namenode-fences-server.md)
-- [A standby's short log stall makes a recovery cold](bugs/stalled-standby-splits-whole-log.md)
-- [A coordinator's takeover makes dozens of successive NameNode calls](bugs/takeover-calls-are-serial.md)
 - [Empty JournalNodes copy a journal that lacks an earlier segment](bugs/journal-gap-passes-commit-check.md)
 - [Full scratch disks block a recovery](bugs/full-scratch-disks-block-recovery.md)
 - [One timestamp in nanoseconds fails a query for all rows](bugs/future-sample-fails-query.md)
 - [`rolling restart` stops the last usable coordinator](bugs/rolling-accepts-unusable-standby.md)
 - [`rolling restart` stops one of the last three writable DataNodes](bugs/rolling-counts-full-datanode.md)
 - [A flush of samples with long keys makes a range unreadable, or ends its servers](bugs/root-index-exhausts-heap.md)
-- [Samples with long keys take minutes to recover](bugs/samples-expand-in-recovery.md)
 - [The interceptor held a write behind batches that change other columns](bugs/interceptor-serializes-batches.md)
 - [Rollups with many groups on one server fail each other](bugs/large-rollups-starve-each-other.md)
+- [A new segment is abandoned although it has a quorum](bugs/new-segment-with-quorum-abandoned.md)
+- [The catalog's segments lack a spare replica for 35 s after a start](bugs/segments-without-spare-replica.md)
 
 ## Fixed bugs
 
@@ -215,6 +218,7 @@
 - [Admin commands gave up before they tried a running server](bugs/admin-skips-running-endpoints.md)
 - [The text `12345678` added 3544952156018063160 to a sum](bugs/aggregate-text-read-as-binary.md)
 - [`ORDER BY` used the wrong one of two names that differ by case](bugs/alias-hides-other-case-column.md)
+- [Servers miss or leave a new coordinator](bugs/announcement-precedes-activation.md)
 - [A client without any credential took all calls of a TLS server](bugs/anonymous-watches-block-calls.md)
 - [A client without any credential ended a TLS server with health watches](bugs/anonymous-watches-exhaust-heap.md)
 - [`deploy` moved the control roles when a host in a new rack was appended](bugs/appended-host-moves-control-roles.md)
@@ -227,6 +231,7 @@
 - [Entries of one MutateRows call for one row were applied out of order](bugs/batch-entries-reordered.md)
 - [Batches that waited for a missing table had no memory limit](bugs/batches-await-missing-table.md)
 - [A finalized replica that lacked its last byte dropped an acknowledged batch](bugs/block-file-lacks-last-byte.md)
+- [Busy servers were fenced as faulty](bugs/busy-servers-fenced.md)
 - [A cancelled batch replaced a write that followed the cancellation](bugs/cancellation-precedes-abort.md)
 - [A cancelled bulk write replaced a later write of the same millisecond](bugs/cancelled-bulk-replaces-same-millisecond.md)
 - [A cancelled DropRowRange deleted rows after a recovery](bugs/cancelled-drop-row-range.md)
@@ -320,8 +325,10 @@
 - [A fenced server acknowledged writes after others had stopped waiting for it](bugs/fence-delay-ignores-writer.md)
 - [One truncated, finalized replica overruled two intact ones](bugs/finalized-replica-truncated.md)
 - [After a full restart, the first server got all ranges](bugs/first-server-gets-all-ranges.md)
+- [A recovery's NameNode calls queued behind all flushes](bugs/flushes-delay-namenode-calls.md)
 - [A replica skipped its copy after both sites were forced](bugs/forced-draining-primary-skips-copy.md)
 - [A write whose token was forgotten was repeated until its deadline](bugs/forgotten-token-retried.md)
+- [DataNodes refused log files, and the verdict named no lack of space](bugs/full-datanodes-unreported.md)
 - [When HDFS was full, nothing could be deleted](bugs/full-store-blocks-deletions.md)
 - [One call of Google's Java, HBase or Node client counted twice, or restored a deleted value](bugs/google-retry-applies-twice.md)
 - [An HA cluster never served again after a NameNode's port had changed](bugs/ha-cluster-changed-options.md)
@@ -332,6 +339,7 @@
 - [Writes held for a dead server failed the writes to a healthy range that moved](bugs/held-writes-fail-moving-range.md)
 - [A hung disk of one DataNode stopped the writes of the server on its host](bugs/hung-local-read-stops-writes.md)
 - [An idle log stayed on a segment that had lost a replica](bugs/idle-log-keeps-degraded-segment.md)
+- [Idle streams fill a relay's budget](bugs/idle-streams-fill-relay.md)
 - [The import summary miscounted the cells that a max-versions rule hides](bugs/import-collected-count-wrong.md)
 - [`import` stored the header of an appended file](bugs/import-concatenated-files.md)
 - [`import` dropped a first row, as a header or as units](bugs/import-drops-first-row.md)
@@ -379,6 +387,7 @@
 - [A DropRowRange with a prefix of 64 KiB was logged, and could never be replayed](bugs/long-drop-prefix.md)
 - [Concurrent reads of files with qualifiers of 16 KiB exhausted the heap](bugs/long-key-index-heap.md)
 - [A long list of keys gave one row for each page](bugs/long-key-list-reads-one-row-per-page.md)
+- [A test of accepted losses corrupted a file without edits](bugs/loss-test-corrupted-no-edit.md)
 - [`--max-age 6M` meant six minutes](bugs/max-age-uppercase-m.md)
 - [After a merge, a replica can change a GC rule before earlier writes](bugs/merged-ranges-misplace-rule-change.md)
 - [The deletion of old mirror files stopped assignments and table changes](bugs/mirror-cleanup-blocks-recovery.md)
@@ -411,6 +420,7 @@
 - [An outdated catalog started, and deleted the files of a table that it lacked](bugs/outdated-catalog-starts.md)
 - [A restore from an outdated copy could lose flushed writes, and report no loss](bugs/outdated-copy-hides-loss.md)
 - [A restore from an outdated copy lost a recovered server's writes, and reported no loss](bugs/outdated-copy-hides-recovered-server.md)
+- [New segments skipped a readmitted DataNode](bugs/outdated-report-hides-readmitted-node.md)
 - [Concurrent exports of two backups of one name replaced each other](bugs/overlapping-backup-exports.md)
 - [Partitions or unrelated kills closed a healthy range until an operator acted](bugs/partitions-isolate-range.md)
 - [A paused server held threads of the piece port without limit](bugs/paused-peer-holds-piece-thread.md)
@@ -437,6 +447,7 @@
 - [A query used the schema from before an acknowledged change](bugs/query-uses-old-schema.md)
 - [`query` printed a `FLOAT32` with the digits of a `FLOAT64`](bugs/query-widens-float32.md)
 - [A server could confirm a call whose cancellation waited for a thread](bugs/queued-cancellation-confirmed.md)
+- [A new active NameNode counts healthy DataNodes as dead](bugs/queued-heartbeats-count-as-dead-datanodes.md)
 - [A broken rack link left a NameNode with two DataNodes active](bugs/rack-link-keeps-unusable-namenode.md)
 - [The loss of one rack left one replica of some files](bugs/rack-loss-leaves-one-replica.md)
 - [A partition between two racks caused no verdict](bugs/rack-partition-without-verdict.md)
@@ -446,6 +457,7 @@
 - [A read with a family filter returned half of an atomic write](bugs/read-spans-family-change.md)
 - [Reads failed while writes filled the sender's buffer](bugs/reads-fail-behind-writes.md)
 - [A failover failed if the JournalNode with the longest segment could not send it](bugs/recovery-source-drops-large-packets.md)
+- [Every recovery waited for a file of the catalog's mirror](bugs/recovery-waits-for-mirror-file.md)
 - [A batch whose listener cancelled it never completed](bugs/reentrant-cancellation.md)
 - [A regular expression lost the case sensitivity of an alternative's first letter](bugs/regex-case-alternation.md)
 - [One read with a regular expression of 29 bytes ended each owner in turn](bugs/regex-expansion.md)
@@ -458,6 +470,7 @@
 - [Servers with the same `node.name` were taken for one](bugs/repeated-node-names.md)
 - [A second `catalog restore` with a newer copy lacked data files](bugs/repeated-restore-lacks-files.md)
 - [A repeated `catalog restore` reported no loss where the first had](bugs/repeated-restore-reports-no-loss.md)
+- [A warm replay waited for the NameNode and for other servers](bugs/replay-waits-for-namenode.md)
 - [A replay loaded every expired token of the backlog, and the new owner ran out of memory](bugs/replayed-expired-tokens.md)
 - [A lagging replica dropped a family before earlier writes](bugs/replica-drops-family-early.md)
 - [The internal call ReportNode was open to the admin role](bugs/report-node-role.md)
@@ -471,6 +484,7 @@
 - [After a coordinator outage, a restore returned overwritten values](bugs/restore-returns-overwritten-value.md)
 - [Evaluators kept their arguments, and one aggregate ended every server](bugs/retained-arguments-exhaust-heap.md)
 - [Retired servers still counted in the clock quorum](bugs/retired-servers-block-cluster-time.md)
+- [The simulation counted a retried batch as unanswered](bugs/retried-batch-counted-as-unanswered.md)
 - [A retried batch applied a row's entries in reverse](bugs/retried-batch-is-reversed.md)
 - [A flush committed a data file that did not exist](bugs/retried-create-reuses-inode.md)
 - [One write was applied to a table and to its successor](bugs/retry-into-recreated-table.md)
@@ -493,12 +507,14 @@
 - [Reads of a family with many changes of its max-age rule stayed on the network threads](bugs/rule-history-steps-uncounted.md)
 - [Concurrent SampleRowKeys calls exhausted a server's heap](bugs/sample-row-keys-exhausts-heap.md)
 - [Overlong keys of reads got INTERNAL, and were retained until the heap was exhausted](bugs/sampled-read-keys-heap.md)
+- [Samples with long keys take minutes to recover](bugs/samples-expand-in-recovery.md)
 - [Expressions differed from GoogleSQL](bugs/scalar-results-differ.md)
 - [On a slow link, a scan made the writes of its connection time out](bugs/scan-starves-writes-of-its-connection.md)
 - [A scanner reported an outage that had ended, and could not continue](bugs/scanner-keeps-failed-prefetch.md)
 - [A scanner that was called again after a failure skipped rows](bugs/scanner-retry-skips-rows.md)
 - [A seal reported corruption although the fourth replica was intact](bugs/seal-ignores-fourth-replica.md)
 - [A sealer listed a log on a replaced NameNode, and sealed it short](bugs/seal-lists-replaced-namenode.md)
+- [A seal makes NameNode calls for each closed file](bugs/seal-waits-for-closed-files.md)
 - [A second DataNode process in the same directory removed the running one's open replicas](bugs/second-datanode-process.md)
 - [The second ping made writes of distant clients fail](bugs/second-ping-fails-distant-writes.md)
 - [A second `catalog restore` from one copy reused terms and IDs](bugs/second-restore-reuses-ids.md)
@@ -506,10 +522,12 @@
 - [DataNodes deleted needed segments on the answer of a single NameNode](bugs/segment-deleted-without-durable-deletion.md)
 - [A server that received no large packet of the coordinator did not open its new ranges](bugs/server-receives-no-assignments.md)
 - [A server with another `store.root` acknowledged writes that could not be recovered](bugs/server-with-wrong-root.md)
+- [A delay of 250 ms counts as a leader's silence](bugs/short-delay-counts-as-silence.md)
 - [On a slow link, one client's writes deferred each other](bugs/slow-link-defers-own-writes.md)
 - [A delete on a slow link was applied after its timeout](bugs/slow-link-late-delete.md)
 - [A query never resumed with a round trip of over 1 s](bugs/slow-link-query-never-resumes.md)
 - [A slow link between the control hosts caused failovers without end](bugs/slow-link-repeats-failovers.md)
+- [A log abandoned new files because the NameNode was slow](bugs/slow-namenode-fences-server.md)
 - [One of two servers kept its ranges behind a link with a delay of 870 ms](bugs/slow-server-of-two-stays.md)
 - [A row that took over 10 s to send was never written](bugs/slow-write-never-applied.md)
 - [A backup lacked unexpired cells after a clock jump of under a minute](bugs/small-clock-jump-expires-backup-cells.md)
@@ -524,6 +542,7 @@
 - [A coordinator that could create no file kept the election](bugs/stalled-coordinator-keeps-election.md)
 - [A stalled disk under a NameNode on a host of its own stopped HDFS](bugs/stalled-local-edit-log.md)
 - [Stalled reads of many keys kept the whole request budget](bugs/stalled-multi-gets.md)
+- [A standby's short log stall makes a recovery cold](bugs/stalled-standby-splits-whole-log.md)
 - [A standby NameNode applied edits that were never committed](bugs/standby-applies-uncommitted-edits.md)
 - [The status page showed the answer to another query, and an outdated verdict](bugs/status-page-answers-other-query.md)
 - [A stock HDFS was a documented deployment, and could lose writes and miss the heal limit](bugs/stock-hdfs.md)
@@ -532,6 +551,7 @@
 - [A stopping server's health check failed before its calls had finished](bugs/stopping-server-fails-health-check.md)
 - [`froe stress` and the fault `extreme-requests` could not start their clients](bugs/stress-lacks-class-path.md)
 - [Two results of a switch of sites were wrong](bugs/switch-reports-mislead.md)
+- [A coordinator's takeover makes dozens of successive NameNode calls](bugs/takeover-calls-are-serial.md)
 - [A takeover without most servers made rule changes and some deletes wait for the operator](bugs/takeover-refuses-deletes.md)
 - [`bench telemetry` reported correct answers as wrong](bugs/telemetry-benchmark-false-errors.md)
 - [Concurrent reads of a column with many time-range deletes exhausted the heap](bugs/time-range-delete-heap.md)
@@ -566,6 +586,7 @@
 - [Verdict queries kept a cluster from returning after a power loss](bugs/verdict-queries-saturate-coordinator.md)
 - [`replication verify` succeeded with undecided rows](bugs/verify-succeeds-with-undecided-rows.md)
 - [`replication verify` reported lagging rows as different](bugs/verify-trusts-clocks.md)
+- [Cluster version 5 had two meanings](bugs/version-5-had-two-meanings.md)
 - [Conditional writes that waited for a flush made a server refuse reads](bugs/waiting-writes-refuse-reads.md)
 - [The recovery warm-up exhausted the heap after plain writes of rows with long keys](bugs/warm-up-heap-exhaustion.md)
 - [A write that `FroeClient.close` had failed could erase a later write](bugs/write-follows-client-close.md)

@@ -36,7 +36,7 @@ Single runs on four cores.
 | 40 changes of 200 owners among 80,000 routes, in a new JVM; interpreted | 119; 2,284 ms | 73; 439 ms |
 | The same with 50 owners each, which travel with their keys | 197; 16,737 ms | 21; 473 ms |
 
-`bench rack --namenode-delay 500ms` with six servers healed in 4.3 s, beside a build on the same cores. Without these changes it took 7.6 s, in another run on other cores. Nothing here was measured on many machines yet.
+`bench rack --namenode-delay 500ms` with six servers healed in 4.3 s, beside a build on the same cores. Without these changes it took 7.6 s, in another run on other cores. [The run on 400 servers](../measurements/rack-heal-on-400-servers.md) has all changes together.
 
 ## What failed
 

@@ -28,7 +28,37 @@ Disks of 8 GB were too small. Open files reserve their largest size, so HDFS had
 
 ## The run
 
-[Scaling](../../docs/scaling.md#400-servers-measured) has the set-up and the results. One run, commit `9002e5b1`.
+[Scaling](../../docs/scaling.md#repeat-it) has the set-up. This run had one more victim, and 64 handlers in the NameNode.
+
+### Results
+
+One run of commit `9002e5b1`, with 401 servers, 221 DataNodes, the HA control roles and 80,000 ranges that have files. The load is 1.5 million writes/s, in batches of 1,000 random rows, and 5,000 reads/s. Each of the 41 servers that failed held 3.3 to 4.6 GB unflushed, in about 8 GB of log. A heal counts from the fault until each affected range has answered a read and a write.
+
+| | Result | Target |
+|---|---|---|
+| Create the table, until every range has acknowledged a write | 13 s | |
+| `admin flush` of all ranges | 167 s | |
+| A row's p50; p99 | 45; 174 ms | |
+| A batch's p50; p99. It waits for the slowest of about 370 servers | **237; 546 ms** | 20; 50 ms |
+| Cores of each server with its share of the DataNodes | 0.53 | |
+| Cores of the active coordinator; NameNode; each ZooKeeper | 0.8; 0.9; 0.3 | |
+| A grouped query over 591 million rows, beside that load | 31 s; the writes' p99 did not rise | |
+| A server crashes | **1.9 s** | 0.5 s |
+| A rack crashes with its DataNodes | **6.6 s** | 1 s |
+| A rack goes silent with the active coordinator and NameNode | **15.1 s** | 3 s |
+| Slowest request to a healthy range in those three faults | 1.5; 1.7; **1.1 s** | 0.3 s in the last |
+| Power loss, and eight hosts stay down: from power-on until the write rate is back | **86 s**; about 9% of the batches still waited for a row | 60 s |
+| `admin declare-lost` of those hosts, until all ranges serve | **57 s**, after a first call had timed out | 10 s |
+| Three minutes at 12 million writes/s of ten values, with flushes, on the remaining 385 servers | **6.0 million/s;** 231 million writes failed | 12 million/s |
+| Acknowledged writes read back; lost | 10,196 million after the faults, 1,473 million after that; 0 | 0 |
+| History checker | 0 violations in 2.1 million writes and 55 million row reads | 0 |
+
+- **The VMs limit the latencies.** Their network is a user-space tunnel with round trips of 2 ms or more, which took as much CPU time as Froe. Their hosts took 0.1 cores from the median VM and 2.6 from the worst. Without a fault, the slowest row of 5 s took 0.3 to 1.2 s.
+- **Running servers were fenced as slow:** three under the steady load, 27 of 385 in the five minutes after the power loss, and at least eight in the last phase. Most had pings of over 100 ms.
+- **The NameNode limits flushes,** to about 500 to 800 files a second. The last phase reached 12 million writes/s at 0.8 cores for each server, until flushes began. Its small logs needed over twice that rate of files, so most servers refused writes.
+- Between the power loss and the declaration, the generators counted 90 million writes as failed. Their errors were not recorded.
+- The eight hosts were in two racks. Eight in three racks or more can hold all replicas of a block: by arithmetic, of up to 10 among 2 million blocks on 400 hosts.
+- Only the control hosts dropped their unsynced writes in the power loss.
 
 **A bug of the benchmark.** Each generator computed its share of a backlog from its own routes, which are now paged, so each wrote almost a whole one. We ended that step after 657 s, by redefining its loop in the running generators. The table then had about 9 billion rows, written at 13 million a second, and the victims had begun to flush. They held 3.3 to 4.6 GB unflushed in 8 GB of log, not the defined 6.4 GB. The share now comes from the coordinator.
 

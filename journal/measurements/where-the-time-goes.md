@@ -1,6 +1,6 @@
 # Where the time goes on 400 servers
 
-An independent check ran release 97f906be once at full size. [The later run](400-servers.md) has newer heal times, but did not measure the machines' time in this form.
+An independent check ran release 97f906be once at full size. [A later run](rack-heal-on-400-servers.md) has the same table after the changes that it led to.
 
 The cluster had 220 worker VMs of 4 cores in 20 racks, with 400 servers and 220 DataNodes, three HA control hosts, 80,000 ranges, and 1.5 million skewed writes/s in batches of 1,000. Heaps were 5 GB; the balancer, splits and merges were off; and the coordinators had a one-line change against [their saturation](../bugs/verdict-queries-saturate-coordinator.md). The hosts took 12% of the median VM's time, 44% at the 90th percentile, and 31 to 43% of the active NameNode's. All 1,258,970,768 acknowledged writes were read back.
 
