@@ -232,6 +232,7 @@
 - [Batches that waited for a missing table had no memory limit](bugs/batches-await-missing-table.md)
 - [A finalized replica that lacked its last byte dropped an acknowledged batch](bugs/block-file-lacks-last-byte.md)
 - [Busy servers were fenced as faulty](bugs/busy-servers-fenced.md)
+- [Two coordinators fence each other while ZooKeeper hangs](bugs/bypass-causes-takeover-cycle.md)
 - [A cancelled batch replaced a write that followed the cancellation](bugs/cancellation-precedes-abort.md)
 - [A cancelled bulk write replaced a later write of the same millisecond](bugs/cancelled-bulk-replaces-same-millisecond.md)
 - [A cancelled DropRowRange deleted rows after a recovery](bugs/cancelled-drop-row-range.md)
@@ -482,6 +483,7 @@
 - [`catalog restore` lost a confirmed family and its writes, and reported no loss](bugs/restore-loses-family-unlisted.md)
 - [`catalog restore` reported `keeps_all_edits: true` although files had no replica](bugs/restore-report-omits-unreadable-files.md)
 - [After a coordinator outage, a restore returned overwritten values](bugs/restore-returns-overwritten-value.md)
+- [A restore trusted a superseded state in the mirror's log](bugs/restore-trusts-superseded-log-state.md)
 - [Evaluators kept their arguments, and one aggregate ended every server](bugs/retained-arguments-exhaust-heap.md)
 - [Retired servers still counted in the clock quorum](bugs/retired-servers-block-cluster-time.md)
 - [The simulation counted a retried batch as unanswered](bugs/retried-batch-counted-as-unanswered.md)
