@@ -324,6 +324,7 @@
 - [One failed volume kept a DataNode with several from starting](bugs/failed-volume-stops-datanode.md)
 - [A node warned that ZooKeeper had granted `sessionTimeout=0ms`](bugs/false-session-timeout-warning.md)
 - [A fenced server acknowledged writes after others had stopped waiting for it](bugs/fence-delay-ignores-writer.md)
+- [The opens of data files delayed the catalog after a power loss](bugs/file-opens-delay-catalog.md)
 - [One truncated, finalized replica overruled two intact ones](bugs/finalized-replica-truncated.md)
 - [After a full restart, the first server got all ranges](bugs/first-server-gets-all-ranges.md)
 - [A recovery's NameNode calls queued behind all flushes](bugs/flushes-delay-namenode-calls.md)
