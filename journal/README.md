@@ -18,7 +18,7 @@
 | [Round trips of a seal](decisions/seal-round-trips.md) | A rename and one listing, for any number of files |
 | [A warm takeover](decisions/warm-takeover.md) | A standby reads the log's tail itself, without the NameNode |
 | [The coordinator's fan-out](decisions/recovery-fan-out.md) | Paced messages, and an index of standbys |
-| [The event thread's costs](decisions/event-thread-costs.md) | Fewer thread starts, and less work for each death |
+| [The event thread's costs](decisions/event-thread-costs.md) | Less work for each report, and a recovery's events pass the queue |
 | [Overlapped takeovers](decisions/takeover-overlap.md) | From 58 NameNode round trips to 14 |
 | [A slow cluster](decisions/slow-cluster.md) | Late work is used, and busy nodes stay |
 | [The NameNode's load](decisions/namenode-load.md) | Flushes make half the calls, and yield to recoveries |

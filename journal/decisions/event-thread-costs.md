@@ -14,8 +14,6 @@ None changes a verdict or the order of events.
 
 | Change | Work that it removes |
 |---|---|
-| A pool of 16 threads or more prefers an idle thread | One thread start for each task until the pool is full. Smaller pools keep their queue |
-| The seals' pool keeps 24 threads | 20 thread starts on the event thread |
 | Concatenations compile to `StringBuilder` | The classes that each one generates at its first use. Not measured |
 | The sessions count their endpoints and clocks | About 600 passes over all sessions in a takeover |
 | Statuses are rebuilt only for a new server or a restored verdict | Up to 800 passes over all servers |
@@ -33,3 +31,9 @@ One order depended on the single queue: `WorkIsolator` records a death before th
 - **Feeding heartbeats to the thread one at a time.** Each registration would end its own batch and encode the routes again, and a flood of commits would make all heartbeats late.
 - **Less work for a death.** In `RackLossTest` it takes 8 ms for 200 ranges, and its profile is flat.
 - **A later first snapshot.** It is written on another thread, and shortens the next takeover.
+
+## Undone: pools that prefer an idle thread
+
+`5ac15200` let pools of 16 threads or more hand a task to an idle thread through a `LinkedTransferQueue`, and kept 24 threads ready for seals. Its gain was not measured. An independent check stressed that class with idle timeouts of 0.2 ms: on JDK 17.0.15 a waiting thread spun on a whole core in 12 of 38 rounds on busy processors, and in none of 12,000 with the previous pool. So we removed it. A rack's seals again start about 200 threads.
+
+That stress also showed a race that both pools have: a task that is queued while the last idle thread expires waits until another thread is free. It has not been seen in a Froe process. A blocking queue that counts its waiters had neither fault in the stress, and is untried in the product.

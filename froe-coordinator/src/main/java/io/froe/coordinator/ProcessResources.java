@@ -27,9 +27,6 @@ record ProcessResources(
   /** A seal mostly waits, without limit if it lacks replicas. A cold start has one per server. */
   private static final int SEAL_THREAD_COUNT = 1024;
 
-  /** The event thread starts the seals of a rack without starting a thread. */
-  private static final int READY_SEAL_THREAD_COUNT = 24;
-
   private static final int GC_THREAD_COUNT = 4;
 
   static ProcessResources createResources(
@@ -47,8 +44,7 @@ record ProcessResources(
         memberProber,
         sealer,
         new SplitTaskQueue(environment, settings),
-        environment.createPrestartedExecutor(
-            "recovery", SEAL_THREAD_COUNT, READY_SEAL_THREAD_COUNT),
+        environment.createExecutor("recovery", SEAL_THREAD_COUNT),
         environment.createExecutor("gc", GC_THREAD_COUNT),
         environment.createExecutor("durability", ReplicaMonitor.THREAD_COUNT),
         environment.createExecutor("verification", ReplicaMonitor.VERIFICATION_THREAD_COUNT),

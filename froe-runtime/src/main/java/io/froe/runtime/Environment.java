@@ -45,14 +45,6 @@ public interface Environment {
   /** Creates a pool that starts tasks in submission order, at most {@code threadCount} at once. */
   Executor createExecutor(String name, int threadCount);
 
-  /**
-   * Creates a pool for urgent bursts, which always has at least {@code readyThreadCount} threads.
-   * The start of a thread blocks the submitter until the new thread has had a processor.
-   */
-  default Executor createPrestartedExecutor(String name, int threadCount, int readyThreadCount) {
-    return createExecutor(name, threadCount);
-  }
-
   /** Creates a pool for bulk work, whose threads have a low scheduling priority. */
   default Executor createBackgroundExecutor(String name, int threadCount) {
     return createExecutor(name, threadCount);

@@ -34,10 +34,6 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(SystemEnvironment.class);
   private static final int HALT_EXIT_CODE = 70;
   private static final Duration HALT_LOGGING_TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration IDLE_THREAD_TIMEOUT = Duration.ofSeconds(60);
-
-  /** A smaller pool starts a thread for each of its first tasks, and then has all of them ready. */
-  private static final int MIN_ELASTIC_THREAD_COUNT = 16;
 
   /**
    * Starts threads for background threads, and is itself started before them. On Linux a thread
@@ -144,20 +140,12 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     return createPool(name, Thread.MIN_PRIORITY, threadCount);
   }
 
-  @Override
-  public Executor createPrestartedExecutor(String name, int threadCount, int readyThreadCount) {
-    return createElasticPool(name, Thread.NORM_PRIORITY, threadCount, readyThreadCount);
-  }
-
   private Executor createPool(String name, int priority, int threadCount) {
-    if (threadCount >= MIN_ELASTIC_THREAD_COUNT) {
-      return createElasticPool(name, priority, threadCount, /* readyThreadCount= */ 0);
-    }
     ThreadPoolExecutor pool =
         new ThreadPoolExecutor(
             threadCount,
             threadCount,
-            IDLE_THREAD_TIMEOUT.toSeconds(),
+            60,
             SECONDS,
             new LinkedBlockingQueue<>(),
             createThreadFactory(name, priority),
@@ -169,24 +157,6 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
         CompletableFuture.runAsync(pool::prestartAllCoreThreads, THREAD_STARTER).join();
       }
       pool.execute(haltOnFailure(task));
-    };
-  }
-
-  private Executor createElasticPool(
-      String name, int priority, int threadCount, int readyThreadCount) {
-    ElasticPool pool =
-        new ElasticPool(threadCount, IDLE_THREAD_TIMEOUT, createThreadFactory(name, priority));
-    if (readyThreadCount > 0) {
-      pool.reserveThreads(readyThreadCount);
-    }
-    executors.add(pool);
-    return task -> {
-      Runnable guardedTask = haltOnFailure(task);
-      if (Thread.currentThread().getPriority() >= priority || pool.getPoolSize() == threadCount) {
-        pool.execute(guardedTask);
-      } else if (!pool.tryRunOnIdleThread(guardedTask)) {
-        CompletableFuture.runAsync(() -> pool.execute(guardedTask), THREAD_STARTER).join();
-      }
     };
   }
 
