@@ -77,3 +77,17 @@ Forty generators wrote rows of ten values to a second table.
 We then stopped 28 generators, which began to verify their rows, and left 3.6 million writes/s. That is about what the flushes had sustained, not 80% of it. The rack crashed again, and the coordinator was killed 0.45 s later, after the seals. Its successor was active after 1.6 s, reassigned after 3.8 s, and clients healed after 5.0 s. We did not find what the reassignment waited for.
 
 During the last scans, the second control host lost half of its processors' time. Its coordinator and NameNode were replaced as silent, and the coordinators [fenced each other twice more](../bugs/bypass-causes-takeover-cycle.md).
+
+## One machine
+
+`0a955337` and `ea338f27` ran alternately, three times each, on an otherwise idle 32-core AMD EPYC VM. The first three benchmarks ran at once, on 10, 14 and 8 cores. Each recovery benchmark read back all its writes.
+
+| | `0a955337` | `ea338f27` |
+|---|---|---|
+| A rack crashes, with [NameNode responses of 500 ms](../../docs/performance.md#racks), s | 11.3; 60.3; 66.5 | 4.34; 1.77; 5.00 |
+| A rack crashes, with HA, s | 1.03; 1.08; 1.24 | 0.77; 0.86; 0.86 |
+| Single writes, CPU s per million | 272; 214; 326 | 235; 275; 271 |
+| Batches of 1,000, thousand writes/s | 472; 496; 389 | 510; 415; 431 |
+| A server with 7 million unflushed writes crashes, s | 0.75; 0.82; 0.71 | 0.56; 0.54; 0.51 |
+
+The first row used the later commit's benchmark for both, through `--release`. We did not trace its spread; [a new segment](../bugs/new-segment-with-quorum-abandoned.md) in the heal would explain it. The next three used [these commands](cost-of-fixes.md), and the last [these options](../decisions/heal-time.md#the-warm-heal-beside-6d95c1a5). The changes were not timed one by one here; their own entries have single runs.
