@@ -6,12 +6,17 @@
 
 **Cause.** The library marks the future as cancelled, but lets the call run. The interceptor and the server see a caller that still waits.
 
-**Fix.** For the same client. The interceptor treats every open batch as one that may be cancelled: `OpenBatchEntries` holds a later write until each earlier entry that conflicts with it has its status, or its call has ended. Waits follow the order of the calls, so they have no cycle, and the held call's deadline runs. Its message stays in the client meanwhile.
+**Fix.** The library does report the cancellation to the operation's tracer, which the interceptor already gets as the operation's identity. `BatchOperation` adds itself to that tracer's children, and resets the call before `cancel` returns. The write is then abandoned like any other, also for other clients.
 
-Holding every write of the same row was rejected by reasoning. The batches of a batcher for telemetry share most rows, and would run one at a time. Writes that set different cells or timestamps, or aggregate, commute and do not wait.
+It sets a private field. An `ApiTracerFactory` is the public way, but it was rejected by reasoning: every existing program would stay exposed until it added a line, and it takes the place of the program's own factory. The field has the same name and type in 2.6.2 and 2.83.0.
 
-**Open.** The interceptor cannot hold the writes of other clients, and does not hold reads. By reading, a retry that starts during the `cancel` can also follow the later write. A wrapper of the future would help only programs that use it, and those can call `cancel(true)`. Untried: the library reports the cancellation to an `ApiTracerFactory`, which could reset the call. That needs a dependency on gax, and a second line of setup.
+The first fix held each later write of the same client until the conflicting entries of all open batches had their status. That protected no other client, and [serialized batches](interceptor-serializes-batches.md). `OpenBatchEntries` now does so in two cases:
 
-**Test.** `AbandonedWriteInterceptorTest.holdsAWriteUntilTheStatusOfAConflictingEntry`, and `GoogleClientsIT.keepsWriteThatFollowsABatchCancelledWithoutAnInterrupt`. Its program withheld the delete until the write had returned, which now would never happen, so it withholds it for at most 5 s. `keepsWriteOfAnotherClientThatFollowsABatchCancelledWithoutAnInterrupt` is expected to fail.
+- The tracer's class is unknown.
+- An attempt has ended with entries that did not succeed. The library drops even `cancel(true)` if it meets the end of an attempt or the start of a retry: the inner future refuses it, and the program's future still returns true. Such entries are registered before the library sees the attempt's end, and stay until a retry omits them or the operation ends. A batch waits only for those that were registered earlier, so the waits have no cycle.
 
-**Cost.** Reasoned: a map entry for each row and cell of an open batch. Concurrent batches that delete, use server timestamps or overwrite a cell in a common column [run in turn](interceptor-serializes-batches.md). If that row's range is unavailable, the later batch's other rows wait too.
+**Open.** A dropped cancellation changes nothing that an interceptor, a tracer or a server can reach, so the retry stays concurrent with reads and with other clients' writes. Without the interceptor, so does every batch after `cancel(false)`.
+
+**Test.** The `keepsWrite` tests of `GoogleClientsIT`. `keepsWriteOfAnotherClientThatFollowsABatchCancelledWithoutAnInterrupt` failed before this fix, and `keepsWriteOfAnotherClientThatFollowsABatchCancelledAtTheStartOfItsRetry` is expected to fail. `AbandonedWriteInterceptorTest` has the waits.
+
+**Cost.** Reasoned: a proxy object for each batch. A write that conflicts with a failed entry waits through that entry's retries and their backoff. If that row's range is unavailable, the other rows of a waiting batch wait too.

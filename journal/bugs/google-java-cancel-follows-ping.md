@@ -12,7 +12,7 @@ Froe's interceptor completes it. gRPC reports a cancelled call as closed from th
 
 **Open** without the interceptor. The second ping relies on the client's scheduling: another thread can have claimed the queue's flush, and be descheduled for a round trip before it submits it. No frame tells the server of that. Await a write instead of cancelling it if its row is written next.
 
-**`cancel(false)` is no cancellation.** On real processes, version 2.83.0 cancelled 500 deletes of each kind and then wrote their rows, with and without the interceptor. MutateRow, CheckAndMutateRow and `cancel(true)` of MutateRows reset every call and lost no write. `cancel(false)` of MutateRows returned true but reset no call, and 83 and 128 deletes followed the later write. The server and the interceptor see a call that is still awaited, so the interceptor [orders later writes behind every open batch](cancelled-bulk-erases-write.md).
+**`cancel(false)` is no cancellation.** On real processes, version 2.83.0 cancelled 500 deletes of each kind and then wrote their rows, with and without the interceptor. MutateRow, CheckAndMutateRow and `cancel(true)` of MutateRows reset every call and lost no write. `cancel(false)` of MutateRows returned true but reset no call, and 83 and 128 deletes followed the later write. The server and the interceptor see a call that is still awaited, so the interceptor [resets it when the library tells its tracer](cancelled-bulk-erases-write.md).
 
 **Test.** `CallerLeaseTest` and `AbandonedWriteInterceptorTest`, whose `sendsTheResetFirstOnAPlainChannel` is expected to fail. It shows the order of the frames on a plain gRPC channel, and not the lost write.
 

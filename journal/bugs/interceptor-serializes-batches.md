@@ -8,11 +8,11 @@
 
 **Fix.** Conflicts follow the scope of each mutation: row, family, column or cell. A write is registered in its scope and, as shared, in those above it. CheckAndMutateRow still conflicts with its whole row, since its filter can read any column.
 
-**Open.** Batches that change a common column still run in turn, and a write of that column waits for them. The interceptor cannot tell a batcher's call from a `bulkMutateRowsAsync` after `cancel(false)`, and releasing the latter's successors loses a write. The untried `ApiTracerFactory` would remove the waits, but needs a dependency on gax and more setup in each program.
+Batches that changed a common column still ran in turn, because the interceptor could not tell a batcher's call from a cancelled one. It now [learns of each cancellation](cancelled-bulk-erases-write.md), so only entries that have failed once hold later writes.
 
-**Test.** `AbandonedWriteInterceptorTest.holdsAWriteUntilTheStatusOfAConflictingEntry`, with pairs in each scope.
+**Test.** `AbandonedWriteInterceptorTest.sendsConflictingBatchesOfKnownTracersTogether`, and `holdsAWriteUntilTheStatusOfAConflictingEntry` with pairs in each scope.
 
-**Cost.** Measured, in single runs on shared cores of an overloaded machine:
+**Cost.** Of the waits that first attempts no longer have. Measured, in single runs on shared cores of an overloaded machine:
 
 | Round trip | Without waits: batcher, increment | Waits by row | Waits by column |
 |---|---|---|---|

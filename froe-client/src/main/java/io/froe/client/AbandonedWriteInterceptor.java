@@ -3,6 +3,7 @@ package io.froe.client;
 import com.google.bigtable.v2.MutateRowsRequest;
 import com.google.bigtable.v2.MutateRowsResponse;
 import com.google.common.util.concurrent.MoreExecutors;
+import com.google.rpc.Code;
 import io.froe.transport.CallerLease;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
@@ -15,6 +16,7 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.net.ConnectException;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -32,10 +34,14 @@ import org.jspecify.annotations.Nullable;
  * status, and later writes until the connection has sent the cancellation, which gRPC can otherwise
  * queue behind the acknowledgment of a ping.
  *
- * <p>Google's library does not pass on {@code cancel(false)} of a batch. So a write also waits for
- * the status of each earlier entry that conflicts with it. Thread-safe.
+ * <p>Google's library does not pass on {@code cancel(false)} of a batch. The call's {@link
+ * BatchOperation} reports that. Without one, a write waits for the status of each of the call's
+ * entries that conflicts with it. Thread-safe.
  */
 final class AbandonedWriteInterceptor implements ClientInterceptor {
+  static final CallOptions.Key<@Nullable BatchOperation> OPERATION_KEY =
+      CallOptions.Key.create("froe-batch-operation");
+
   /** The margin covers the lease of a connection with a round trip of up to 100 ms. */
   private static final Duration EXPIRY_DELAY = Duration.ofMillis(CallerLease.DURATION_MILLIS + 250);
 
@@ -75,6 +81,8 @@ final class AbandonedWriteInterceptor implements ClientInterceptor {
 
   private final class OrderedCall<Q, R> extends SimpleForwardingClientCall<Q, R> {
     private final boolean isWrite;
+    private final @Nullable BatchOperation operation;
+    private final BitSet appliedIndexes = new BitSet(0);
     private final Executor listenerExecutor;
     private final CompletableFuture<Void> streamEnd = new CompletableFuture<>();
     private final CompletableFuture<Void> expiry = new CompletableFuture<>();
@@ -94,6 +102,7 @@ final class AbandonedWriteInterceptor implements ClientInterceptor {
     OrderedCall(ClientCall<Q, R> call, MethodDescriptor<Q, R> method, CallOptions options) {
       super(call);
       isWrite = WRITE_METHODS.contains(method.getBareMethodName());
+      operation = options.getOption(OPERATION_KEY);
       listenerExecutor = Objects.requireNonNullElse(options.getExecutor(), Runnable::run);
     }
 
@@ -104,9 +113,7 @@ final class AbandonedWriteInterceptor implements ClientInterceptor {
             @Override
             public void onMessage(R message) {
               if (message instanceof MutateRowsResponse response) {
-                response
-                    .getEntriesList()
-                    .forEach(entry -> entryEnds.get((int) entry.getIndex()).complete(null));
+                response.getEntriesList().forEach(OrderedCall.this::recordStatus);
               }
               super.onMessage(message);
             }
@@ -128,6 +135,18 @@ final class AbandonedWriteInterceptor implements ClientInterceptor {
           },
           headers);
       isStarted = true;
+      if (operation != null) {
+        operation.addCancellationListener(
+            () -> cancel("the program has cancelled the bulk write", null));
+      }
+    }
+
+    private void recordStatus(MutateRowsResponse.Entry entry) {
+      if (operation == null) {
+        entryEnds.get((int) entry.getIndex()).complete(null);
+      } else if (entry.getStatus().getCode() == Code.OK_VALUE) {
+        appliedIndexes.set((int) entry.getIndex());
+      }
     }
 
     @Override
@@ -137,7 +156,10 @@ final class AbandonedWriteInterceptor implements ClientInterceptor {
         return;
       }
       request = message;
-      if (message instanceof MutateRowsRequest batch) {
+      if (operation != null && message instanceof MutateRowsRequest batch) {
+        conflictsEnd = operation.startAttempt(batch, openEntries);
+        streamEnd.thenRun(() -> operation.endAttempt(batch, appliedIndexes, openEntries));
+      } else if (message instanceof MutateRowsRequest batch) {
         List<CompletableFuture<Void>> ends =
             Stream.generate(CompletableFuture<Void>::new).limit(batch.getEntriesCount()).toList();
         entryEnds = ends;
@@ -167,7 +189,7 @@ final class AbandonedWriteInterceptor implements ClientInterceptor {
     }
 
     @Override
-    public void cancel(String message, Throwable cause) {
+    public void cancel(@Nullable String message, @Nullable Throwable cause) {
       if (isStarted && isWrite) {
         addCancelledCall(this);
       }

@@ -91,7 +91,16 @@ public final class IdempotencyTokenInterceptor implements ClientInterceptor {
     checkState(operation != null, "call=%s has no option=%s to identify it", name, operationKey);
     OperationTokens tokens =
         tokensByOperation.computeIfAbsent(operation, unused -> new OperationTokens());
-    return new SimpleForwardingClientCall<>(abandonedWrites.interceptCall(method, options, next)) {
+    BatchOperation batch =
+        name.equals(BigtableGrpc.getMutateRowsMethod().getFullMethodName())
+            ? BatchOperation.attachToTracer(operation)
+            : null;
+    CallOptions callOptions =
+        batch == null
+            ? options
+            : options.withOption(AbandonedWriteInterceptor.OPERATION_KEY, batch);
+    return new SimpleForwardingClientCall<>(
+        abandonedWrites.interceptCall(method, callOptions, next)) {
       @Override
       public void start(Listener<R> listener, Metadata headers) {
         headers.put(STAMP_HEADER, stamp);

@@ -19,11 +19,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * The entries of a client's MutateRows calls that have no status yet, by what they change.
+ * The entries of a client's MutateRows calls that the program may have cancelled unobserved, and
+ * that can still be applied, by what they change.
  *
  * <p>Two writes conflict if they change a common column, unless each only aggregates there, or sets
  * other cells at timestamps of its own. A conditional write can depend on its whole row. An entry
- * is here only while its call is open, so the calls' deadlines bound both the memory and the waits.
+ * is here only while its operation runs, so the library's timeouts bound the memory and the waits.
  * Thread-safe.
  */
 final class OpenBatchEntries {
@@ -94,16 +95,10 @@ final class OpenBatchEntries {
    */
   CompletableFuture<Void> addBatch(
       MutateRowsRequest request, List<CompletableFuture<Void>> entryEnds) {
-    List<WriteKeys> entries =
-        request.getEntriesList().stream()
-            .map(
-                entry ->
-                    createKeys(request.getTableName(), entry.getRowKey(), entry.getMutationsList()))
-            .toList();
+    List<WriteKeys> entries = createKeys(request);
     // The lock orders whole batches, so that no two wait for each other.
     synchronized (this) {
-      CompletableFuture<Void> conflictsEnd =
-          awaitKeys(entries.stream().flatMap(entry -> entry.conflictingKeys().stream()).toList());
+      CompletableFuture<Void> conflictsEnd = awaitKeys(mergeConflictingKeys(entries));
       for (int index = 0; index < entries.size(); index++) {
         for (Key key : entries.get(index).ownKeys()) {
           CompletableFuture<Void> end =
@@ -124,6 +119,9 @@ final class OpenBatchEntries {
     if (request instanceof MutateRowRequest write) {
       return createKeys(write.getTableName(), write.getRowKey(), write.getMutationsList())
           .conflictingKeys();
+    }
+    if (request instanceof MutateRowsRequest batch) {
+      return mergeConflictingKeys(createKeys(batch));
     }
     if (request instanceof CheckAndMutateRowRequest write) {
       return List.of(
@@ -154,6 +152,18 @@ final class OpenBatchEntries {
       }
     }
     return CompletableFuture.allOf(ends.toArray(CompletableFuture<?>[]::new));
+  }
+
+  private static List<Key> mergeConflictingKeys(List<WriteKeys> entries) {
+    return entries.stream().flatMap(entry -> entry.conflictingKeys().stream()).toList();
+  }
+
+  private static List<WriteKeys> createKeys(MutateRowsRequest request) {
+    return request.getEntriesList().stream()
+        .map(
+            entry ->
+                createKeys(request.getTableName(), entry.getRowKey(), entry.getMutationsList()))
+        .toList();
   }
 
   private static WriteKeys createKeys(String tableName, ByteString row, List<Mutation> mutations) {

@@ -38,6 +38,7 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -53,6 +54,19 @@ final class AbandonedWriteInterceptorTest {
       Mutation.newBuilder().setDeleteFromRow(Mutation.DeleteFromRow.getDefaultInstance()).build();
 
   private record FrameHeader(byte type, int streamId) {}
+
+  /** The part of the library's {@code ApiTracer} that reports an operation's end. */
+  public interface Tracer {
+    void operationSucceeded();
+
+    void operationCancelled();
+
+    void operationFailed(Throwable failure);
+  }
+
+  private static final class CompositeTracer {
+    private final List<Tracer> children = List.of();
+  }
 
   private final CompletableFuture<Void> leaseExpiry = new CompletableFuture<>();
   private final ClientInterceptor interceptor = new AbandonedWriteInterceptor(delay -> leaseExpiry);
@@ -156,6 +170,68 @@ final class AbandonedWriteInterceptorTest {
 
     assertThat(write.requestEnd).isDone();
     assertThat(second.reportedCode).isCompletedWithValue(Status.Code.DEADLINE_EXCEEDED);
+  }
+
+  @Test
+  void sendsConflictingBatchesOfKnownTracersTogether() {
+    startAttempt(new CompositeTracer(), createBatch(DELETION, "a"));
+
+    assertThat(startAttempt(new CompositeTracer(), createBatch(DELETION, "a")).requestEnd).isDone();
+    assertThat(startWrite(createWrite("a", DELETION)).requestEnd).isDone();
+  }
+
+  @Test
+  void cancelsTheOpenAndEachLaterAttemptOfACancelledOperation() {
+    CompositeTracer tracer = new CompositeTracer();
+    RecordedCall<?, ?> attempt = startAttempt(tracer, createBatch(DELETION, "a"));
+
+    tracer.children.forEach(Tracer::operationCancelled);
+    assertThat(attempt.cancellation).isDone();
+    attempt.listener.join().onClose(Status.CANCELLED, new Metadata());
+    RecordedCall<?, ?> retry = startAttempt(tracer, createBatch(DELETION, "a"));
+
+    assertThat(retry.cancellation).isDone();
+    assertThat(retry.sentRequest).isNotDone();
+  }
+
+  @Test
+  void holdsAWriteWhileAConflictingEntryCanBeRetried() {
+    CompositeTracer tracer = new CompositeTracer();
+    RecordedCall<?, MutateRowsResponse> first =
+        startAttempt(tracer, createBatch(DELETION, "a", "b", "c"));
+    first.listener.join().onMessage(createResponse(0));
+    first.listener.join().onClose(Status.UNAVAILABLE, new Metadata());
+    assertThat(startWrite(createWrite("a", DELETION)).requestEnd).isDone();
+    RecordedCall<?, ?> writeOfB = startWrite(createWrite("b", DELETION));
+    RecordedCall<?, ?> batchOfC = startAttempt(new CompositeTracer(), createBatch(DELETION, "c"));
+    assertThat(writeOfB.requestEnd).isNotDone();
+
+    RecordedCall<?, ?> retry = startAttempt(tracer, createBatch(DELETION, "c"));
+    assertThat(retry.requestEnd).isDone();
+    assertThat(writeOfB.requestEnd).isDone();
+    retry.listener.join().onClose(Status.UNAVAILABLE, new Metadata());
+    assertThat(batchOfC.requestEnd).isNotDone();
+    tracer.children.forEach(child -> child.operationFailed(new IOException()));
+
+    assertThat(batchOfC.requestEnd).isDone();
+  }
+
+  @Test
+  void sendsRetriesOfConflictingBatchesInTheOrderOfTheirFailures() {
+    CompositeTracer firstTracer = new CompositeTracer();
+    CompositeTracer secondTracer = new CompositeTracer();
+    MutateRowsRequest batch = createBatch(DELETION, "a");
+    for (RecordedCall<?, ?> attempt :
+        List.of(startAttempt(firstTracer, batch), startAttempt(secondTracer, batch))) {
+      attempt.listener.join().onClose(Status.UNAVAILABLE, new Metadata());
+    }
+
+    RecordedCall<?, ?> secondRetry = startAttempt(secondTracer, batch);
+    assertThat(startAttempt(firstTracer, batch).requestEnd).isDone();
+    assertThat(secondRetry.requestEnd).isNotDone();
+    firstTracer.children.forEach(Tracer::operationSucceeded);
+
+    assertThat(secondRetry.requestEnd).isDone();
   }
 
   /**
@@ -290,7 +366,22 @@ final class AbandonedWriteInterceptorTest {
     return startCall(method, method.parseRequest(InputStream.nullInputStream()));
   }
 
+  private RecordedCall<MutateRowsRequest, MutateRowsResponse> startAttempt(
+      CompositeTracer tracer, MutateRowsRequest batch) {
+    return startCall(
+        BigtableGrpc.getMutateRowsMethod(),
+        batch,
+        CallOptions.DEFAULT.withOption(
+            AbandonedWriteInterceptor.OPERATION_KEY,
+            Objects.requireNonNull(BatchOperation.attachToTracer(tracer))));
+  }
+
   private <Q, R> RecordedCall<Q, R> startCall(MethodDescriptor<Q, R> method, Q request) {
+    return startCall(method, request, CallOptions.DEFAULT);
+  }
+
+  private <Q, R> RecordedCall<Q, R> startCall(
+      MethodDescriptor<Q, R> method, Q request, CallOptions callOptions) {
     RecordedCall<Q, R> call = new RecordedCall<>();
     Channel channel =
         new Channel() {
@@ -306,7 +397,7 @@ final class AbandonedWriteInterceptorTest {
             return "test";
           }
         };
-    call.interceptedCall.complete(interceptor.interceptCall(method, CallOptions.DEFAULT, channel));
+    call.interceptedCall.complete(interceptor.interceptCall(method, callOptions, channel));
     call.interceptedCall
         .join()
         .start(
@@ -373,6 +464,7 @@ final class AbandonedWriteInterceptorTest {
     final CompletableFuture<Listener<R>> listener = new CompletableFuture<>();
     final CompletableFuture<Object> sentRequest = new CompletableFuture<>();
     final CompletableFuture<Void> requestEnd = new CompletableFuture<>();
+    final CompletableFuture<Void> cancellation = new CompletableFuture<>();
     final CompletableFuture<Status.Code> reportedCode = new CompletableFuture<>();
 
     @Override
@@ -389,7 +481,9 @@ final class AbandonedWriteInterceptorTest {
     public void request(int messageCount) {}
 
     @Override
-    public void cancel(String message, Throwable cause) {}
+    public void cancel(String message, Throwable cause) {
+      cancellation.complete(null);
+    }
 
     @Override
     public void sendMessage(Q message) {

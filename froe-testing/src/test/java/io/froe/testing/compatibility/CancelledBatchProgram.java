@@ -24,11 +24,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Cancels a delayed bulk delete of Google's Java client, writes its row, and prints whether the row
- * exists once the delete's call has closed. The arguments are that of {@link Future#cancel}, and
- * whether another client writes the row.
+ * exists once the delete's call has closed. The arguments are that of {@link Future#cancel},
+ * whether another client writes the row, and whether the cancellation meets the start of a retry.
  */
 final class CancelledBatchProgram implements ClientInterceptor {
   private static final int MAX_DELAY_SECONDS = 5;
@@ -36,7 +37,14 @@ final class CancelledBatchProgram implements ClientInterceptor {
   private final CompletableFuture<Runnable> delayedHalfClose = new CompletableFuture<>();
   private final CompletableFuture<Status> batchStatus = new CompletableFuture<>();
 
-  private CancelledBatchProgram() {}
+  private final CompletableFuture<Void> cancellation = new CompletableFuture<>();
+  private final AtomicBoolean failsNextAttempt;
+  private final boolean cancelsRetry;
+
+  private CancelledBatchProgram(boolean cancelsRetry) {
+    this.cancelsRetry = cancelsRetry;
+    failsNextAttempt = new AtomicBoolean(cancelsRetry);
+  }
 
   public static void main(String[] arguments) throws Exception {
     String tableName = "cancel-" + String.join("-", arguments);
@@ -44,7 +52,7 @@ final class CancelledBatchProgram implements ClientInterceptor {
       admin.createTable(CreateTableRequest.of(tableName).addFamily("f"));
     }
     TableId table = TableId.of(tableName);
-    CancelledBatchProgram program = new CancelledBatchProgram();
+    CancelledBatchProgram program = new CancelledBatchProgram(Boolean.parseBoolean(arguments[2]));
     try (BigtableDataClient client =
             LostResponseProgram.createClient(
                 List.of(program, new IdempotencyTokenInterceptor(GrpcCallContext.TRACER_KEY)));
@@ -54,6 +62,7 @@ final class CancelledBatchProgram implements ClientInterceptor {
               BulkMutation.create(table).add("row", Mutation.create().deleteRow()));
       Runnable halfClose = program.delayedHalfClose.join();
       delete.cancel(Boolean.parseBoolean(arguments[0]));
+      program.cancellation.complete(null);
       ApiFuture<Void> write =
           (Boolean.parseBoolean(arguments[1]) ? otherClient : client)
               .mutateRowAsync(RowMutation.create(table, "row").setCell("f", "q", 1000, "later"));
@@ -79,6 +88,26 @@ final class CancelledBatchProgram implements ClientInterceptor {
     if (!method.getFullMethodName().endsWith("/MutateRows")) {
       return call;
     }
+    if (failsNextAttempt.getAndSet(false)) {
+      return new SimpleForwardingClientCall<>(call) {
+        @Override
+        public void start(Listener<R> listener, Metadata headers) {
+          super.start(
+              new SimpleForwardingClientCallListener<>(listener) {
+                @Override
+                public void onClose(Status status, Metadata trailers) {
+                  super.onClose(Status.UNAVAILABLE, trailers);
+                }
+              },
+              headers);
+        }
+
+        @Override
+        public void halfClose() {
+          call.cancel("the first attempt fails", null);
+        }
+      };
+    }
     return new SimpleForwardingClientCall<>(call) {
       @Override
       public void start(Listener<R> listener, Metadata headers) {
@@ -96,6 +125,9 @@ final class CancelledBatchProgram implements ClientInterceptor {
       @Override
       public void halfClose() {
         delayedHalfClose.complete(call::halfClose);
+        if (cancelsRetry) {
+          cancellation.join();
+        }
       }
     };
   }

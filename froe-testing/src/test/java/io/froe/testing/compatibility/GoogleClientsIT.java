@@ -261,23 +261,48 @@ final class GoogleClientsIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/cancelled-bulk-erases-write.md",
-      withExceptions = AssertionError.class)
   void keepsWriteOfAnotherClientThatFollowsABatchCancelledWithoutAnInterrupt() throws IOException {
     assertThat(runCancelledBatch(/* mayInterrupt= */ false, /* usesOtherClient= */ true))
         .contains("exists=true");
   }
 
+  @Test
+  void keepsWriteThatFollowsABatchCancelledAtTheStartOfItsRetry() throws IOException {
+    assertThat(
+            runCancelledBatch(
+                /* mayInterrupt= */ true, /* usesOtherClient= */ false, /* cancelsRetry= */ true))
+        .contains("exists=true");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/cancelled-bulk-erases-write.md",
+      withExceptions = AssertionError.class)
+  void keepsWriteOfAnotherClientThatFollowsABatchCancelledAtTheStartOfItsRetry()
+      throws IOException {
+    assertThat(
+            runCancelledBatch(
+                /* mayInterrupt= */ true, /* usesOtherClient= */ true, /* cancelsRetry= */ true))
+        .contains("exists=true");
+  }
+
   private static List<String> runCancelledBatch(boolean mayInterrupt, boolean usesOtherClient)
       throws IOException {
+    return runCancelledBatch(mayInterrupt, usesOtherClient, /* cancelsRetry= */ false);
+  }
+
+  private static List<String> runCancelledBatch(
+      boolean mayInterrupt, boolean usesOtherClient, boolean cancelsRetry) throws IOException {
     try (ChildProcess program =
         new ChildProcess(
             directory,
             "cancelled-batch",
             ClientTools.createTestCommand(
                 CancelledBatchProgram.class,
-                List.of(String.valueOf(mayInterrupt), String.valueOf(usesOtherClient))),
+                List.of(
+                    String.valueOf(mayInterrupt),
+                    String.valueOf(usesOtherClient),
+                    String.valueOf(cancelsRetry))),
             Map.of(ENDPOINT_VARIABLE, getServerEndpoint()))) {
       return program.waitForSuccess();
     }
