@@ -2,14 +2,16 @@
 
 **Found by.** A reading of the guarantees.
 
-**Symptom.** In the simulation, six steps of 50 s, 15 s apart, hid cells that had over two minutes left.
+**Symptom.** In the simulation, six steps of 50 s, 15 s or 60 s apart, hid cells that had over two minutes left.
 
-**Cause.** The coordinator recorded a jump only if one step exceeded a minute. It forgot each smaller step, even while the retention time still lacked it.
+**Cause.** The coordinator recorded a jump only if one step exceeded a minute. A first fix added up the steps that the retention time still lacked. That missed steps that are further apart than their length, since each server's retention time follows those by itself. A takeover also forgot the sum.
 
-**Fix.** It adds up the steps that the retention time has not followed yet, and records them once they exceed a minute.
+**Fix.** The catalog keeps the sum of all steps in `ClockJump.step_sum_micros`. Above a minute it becomes a jump, during which no retention time catches up. So at most a minute of steps is followed without the operator.
 
-**Still open.** Steps that are further apart than their length are each followed by the retention time, which every server advances by itself. To bound their sum, the catalog must keep it, and `ClusterClock` must stop catching up while a jump of under a minute is recorded. That changes the protocol, and was not tried. A takeover also forgets a sum of under a minute.
+A sum of under a minute decays by 500 ppm, or 43 s a day, which is the highest drift that NTP corrects. A backward step lowers it, down to minus a minute, and a slew is no step, since it also changes the monotonic clock. Clocks that get ahead more slowly than that cannot be told from right clocks beside a slow monotonic one.
 
-**Test.** `RetentionTimeTest.hidesNoCellAfterSuccessiveStepsOfUnderAMinute`. `hidesNoCellAfterStepsThatTheRetentionTimeHasFollowed` is expected to fail.
+Version 5 cannot read the two new fields, so before finalization a takeover still forgets a sum of under a minute.
 
-**Cost.** None.
+**Test.** `RetentionTimeTest.hidesNoCellAfterStepsThatTheRetentionTimeHasFollowed`, `addsUpStepsAcrossTakeovers` and `needsNoOperatorForStepsThatAreCorrected`. None runs long enough to show the decay.
+
+**Cost.** Reasoned: one catalog record for each step of over 2 s. Two right corrections of 40 s within an hour now need `admin accept-time`, like one of 80 s.

@@ -57,6 +57,14 @@ public final class ClusterClock {
     expiryOffsetMicros = expiryMicros - environment.getMonotonicNanos() / 1000;
   }
 
+  /**
+   * While {@code hasJump}, the retention time does not catch up, however low its lag is. Call it
+   * after {@link #setClusterTime}.
+   */
+  public void setJumpRecorded(boolean hasJump) {
+    retentionClock.setMaxCatchUp(hasJump ? Long.MIN_VALUE : MAX_CATCH_UP_MICROS);
+  }
+
   /** Returns whether {@link #getExpiryMicros} follows a coordinator's time. */
   public boolean hasExpiryTime() {
     return expiryOffsetMicros != null;

@@ -9,7 +9,7 @@ public final class RetentionClock {
   private static final int MAX_RATE = 2;
 
   private final Environment environment;
-  private final long maxCatchUpMicros;
+  private long maxCatchUpMicros;
   private long clockMicros;
   private long updateNanos;
 
@@ -36,6 +36,10 @@ public final class RetentionClock {
     clockMicros += Math.max(0, Math.min(sourceMicros - clockMicros, maxAdvanceMicros));
     updateNanos = nowNanos;
     return Math.min(clockMicros, sourceMicros);
+  }
+
+  synchronized void setMaxCatchUp(long micros) {
+    maxCatchUpMicros = micros;
   }
 
   /** Sets the clock back to {@code maxMicros} if it is later. */

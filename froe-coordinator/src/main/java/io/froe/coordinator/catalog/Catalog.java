@@ -137,7 +137,7 @@ public final class Catalog {
             .addAllTableDeletions(tableDeletions.listDeletions())
             .setRoutingIndex(routingHistory.getLastChangeIndex())
             .addAllAllocatedIncarnations(allocatedIncarnations);
-    if (clockJump.getLengthMicros() > 0) {
+    if (clockJump.getLengthMicros() > 0 || clockJump.getStepSumMicros() != 0) {
       header.setClockJump(clockJump);
     }
     getTables().stream()

@@ -14,6 +14,7 @@ import io.froe.storage.row.GcPolicy;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The two times that the coordinator publishes: the one on which most servers agree, and the
@@ -24,7 +25,12 @@ import java.util.OptionalLong;
  */
 public final class ClusterTime {
   private static final long MAX_CLOCK_STEP_MICROS = 2_000_000;
+  private static final long MAX_STEP_SUM_MICROS = ClusterClock.MAX_RETENTION_LAG.toNanos() / 1000;
   private static final long RECORD_INTERVAL_MICROS = 10_000_000;
+
+  /** The highest drift that NTP corrects is 500 ppm. Steps at that rate never add up to a jump. */
+  private static final long MICROS_PER_DRIFT_MICRO = 2000;
+
   private static final Duration MAX_REGRESSION = Duration.ofMinutes(1);
   private static final Duration MAX_UNREPORTED_LAG = Duration.ofHours(1);
 
@@ -50,11 +56,10 @@ public final class ClusterTime {
   private OptionalLong offsetMicros = OptionalLong.empty();
 
   private boolean hadRegression;
+  private long publishedJumpMicros;
 
-  /**
-   * The forward steps that the retention time still lacks, while their sum is too low to record.
-   */
-  private long unrecordedStepMicros;
+  /** This term's last record, with the fields that the catalog omits before finalization. */
+  private @Nullable ClockJump termJump;
 
   ClusterTime(
       Environment environment, CatalogLog log, SessionManager sessions, ClockQuorum quorum) {
@@ -113,8 +118,7 @@ public final class ClusterTime {
 
   private boolean shouldReportLag() {
     boolean isSignificant =
-        getRetentionLag().compareTo(MAX_UNREPORTED_LAG) > 0
-            || log.getCatalog().getClockJump().getLengthMicros() > 0;
+        getRetentionLag().compareTo(MAX_UNREPORTED_LAG) > 0 || getJump().getLengthMicros() > 0;
     return hasMaxAge()
         || (isSignificant && !log.getCatalog().getSavedTables().getTables().isEmpty());
   }
@@ -125,8 +129,10 @@ public final class ClusterTime {
         .anyMatch(family -> GcPolicy.compile(family.getGcRule()).hasMaxAge());
   }
 
+  /** A jump counts in full, although the retention time may have followed its first steps. */
   private Duration getRetentionLag() {
-    return Duration.ofMillis((clock.getMicros() - getRetentionMicros()) / 1000);
+    long jumpMicros = getJump().getLengthMicros();
+    return Duration.ofMillis(Math.max(jumpMicros, clock.getMicros() - getRetentionMicros()) / 1000);
   }
 
   private Duration getRegression() {
@@ -171,6 +177,7 @@ public final class ClusterTime {
     if (request.getIsConfirmed()) {
       clock.setClusterTime(clusterMicros, clusterMicros);
       log.appendRecord(CatalogRecord.newBuilder().setRetentionTimeMicros(clusterMicros));
+      recordStepSum(0);
     }
     return report;
   }
@@ -207,56 +214,80 @@ public final class ClusterTime {
     if (retentionMicros - recordedMicros >= RECORD_INTERVAL_MICROS) {
       log.appendRecord(CatalogRecord.newBuilder().setRetentionTimeMicros(retentionMicros));
     }
-    boolean hasJumpChanged =
-        updateJump(
-            isFirstTime
-                ? findInheritedJumpMicros()
-                : log.getCatalog().getClockJump().getLengthMicros()
-                    + unrecordedStepMicros
-                    + (isStep && !hadRegression ? stepMicros : 0));
+    addStep(isFirstTime ? findUnobservedStepMicros() : hadRegression ? 0 : stepMicros);
+    long jumpMicros = getJump().getLengthMicros();
+    clock.setJumpRecorded(jumpMicros > 0);
+    boolean hasJumpChanged = jumpMicros != publishedJumpMicros;
+    publishedJumpMicros = jumpMicros;
     boolean hasValidityChanged = hadRegression != hasRegression();
     hadRegression = hasRegression();
     return isStep || hasValidityChanged || hasJumpChanged;
   }
 
-  /** Includes the steps that no coordinator has observed, as far as there is evidence of them. */
-  private long findInheritedJumpMicros() {
-    ClockJump jump = log.getCatalog().getClockJump();
+  /** Returns the step since the previous term, as far as there is evidence of it. */
+  private long findUnobservedStepMicros() {
+    ClockJump jump = getJump();
     // An outage only adds to the lag, so a lower one shows a correction.
     boolean isCorrected =
         getClusterMicros() - getRetentionMicros()
             < jump.getRetentionLagMicros() - RECORD_INTERVAL_MICROS;
+    // The servers' expiry time is never behind their retention time.
+    long expiryLagMicros = Math.min(jump.getLengthMicros(), jump.getRetentionLagMicros());
     return sessions.getSessions().stream()
         .filter(session -> session.heartbeat.getExpiryMicros() != 0)
         .mapToLong(session -> session.heartbeat.getExpiryMicros() - session.lastMessageNanos / 1000)
-        .map(expiryOffsetMicros -> offsetMicros.getAsLong() - expiryOffsetMicros)
+        .map(expiryOffsetMicros -> offsetMicros.getAsLong() - expiryOffsetMicros - expiryLagMicros)
         .min()
-        .orElse(isCorrected ? 0 : jump.getLengthMicros());
+        .orElse(isCorrected ? -jump.getLengthMicros() : 0);
   }
 
-  /**
-   * Records the forward steps that the retention time does not follow, and returns whether their
-   * sum has changed. It ends with the lag, so also by {@link #acceptTime}.
-   */
-  private boolean updateJump(long stepSumMicros) {
-    long recordedMicros = log.getCatalog().getClockJump().getLengthMicros();
-    long lagMicros = getClusterMicros() - getRetentionMicros();
-    long jumpMicros = Math.min(stepSumMicros, lagMicros);
-    unrecordedStepMicros = 0;
-    if (jumpMicros <= ClusterClock.MAX_RETENTION_LAG.toNanos() / 1000) {
-      unrecordedStepMicros = Math.max(0, jumpMicros);
-      jumpMicros = 0;
+  /** Adds a step of the cluster's time, in either direction, to the recorded sum. */
+  private void addStep(long stepMicros) {
+    if (Math.abs(stepMicros) <= MAX_CLOCK_STEP_MICROS) {
+      return;
     }
-    if (Math.abs(jumpMicros - recordedMicros) <= MAX_CLOCK_STEP_MICROS) {
-      return false;
+    ClockJump jump = getJump();
+    long retentionMicros = getRetentionMicros();
+    long driftMicros =
+        Math.max(0, retentionMicros - jump.getRetentionTimeMicros()) / MICROS_PER_DRIFT_MICRO;
+    long sumMicros =
+        jump.getLengthMicros()
+            + jump.getStepSumMicros()
+            - Longs.constrainToRange(jump.getStepSumMicros(), -driftMicros, driftMicros)
+            + stepMicros;
+    long lagMicros = getClusterMicros() - retentionMicros;
+    if (Math.min(stepMicros, lagMicros) > MAX_STEP_SUM_MICROS) {
+      sumMicros = Math.max(sumMicros, Math.min(stepMicros, lagMicros));
+    } else if (sumMicros < -MAX_STEP_SUM_MICROS) {
+      sumMicros = 0; // The correction of a regression is not added either.
     }
-    log.appendRecord(
-        CatalogRecord.newBuilder()
-            .setClockJump(
-                ClockJump.newBuilder()
-                    .setLengthMicros(jumpMicros)
-                    .setRetentionLagMicros(lagMicros)));
-    return true;
+    recordStepSum(
+        lagMicros <= MAX_CLOCK_STEP_MICROS ? Math.min(sumMicros, MAX_STEP_SUM_MICROS) : sumMicros);
+  }
+
+  /** A sum above {@link #MAX_STEP_SUM_MICROS} is a jump, which does not decay. */
+  private void recordStepSum(long sumMicros) {
+    ClockJump recorded = getJump();
+    if (sumMicros == 0 && recorded.getLengthMicros() == 0 && recorded.getStepSumMicros() == 0) {
+      return;
+    }
+    long retentionMicros = getRetentionMicros();
+    boolean isJump = sumMicros > MAX_STEP_SUM_MICROS;
+    ClockJump.Builder jump =
+        ClockJump.newBuilder()
+            .setLengthMicros(isJump ? sumMicros : 0)
+            .setStepSumMicros(isJump ? 0 : sumMicros)
+            .setRetentionLagMicros(getClusterMicros() - retentionMicros)
+            .setRetentionTimeMicros(retentionMicros);
+    termJump = jump.build();
+    if (!environment.getClusterVersion().isFinalized()) {
+      jump.clearStepSumMicros().clearRetentionTimeMicros();
+    }
+    log.appendRecord(CatalogRecord.newBuilder().setClockJump(jump));
+  }
+
+  private ClockJump getJump() {
+    return termJump == null ? log.getCatalog().getClockJump() : termJump;
   }
 
   private void checkConfirmed() {

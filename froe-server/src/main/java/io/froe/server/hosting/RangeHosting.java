@@ -191,6 +191,9 @@ public final class RangeHosting implements RangeHost {
       context
           .getClock()
           .setClusterTime(message.getClusterTimeMicros(), message.getRetentionTimeMicros());
+      if (message.getClusterTimeMicros() != 0) {
+        context.getClock().setJumpRecorded(message.getClockJumpMicros() > 0);
+      }
     }
     context.setBackupStartMicros(message.getBackupStartMicrosMap());
     CompletableFuture<Void> schemaChange = applier.applyMessage(message);

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All clocks are a year ahead for a while, under a table with a max-age of 30 days. */
 final class RetentionTimeTest {
@@ -98,13 +97,40 @@ final class RetentionTimeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/clock-steps-add-up.md",
-      withExceptions = AssertionError.class)
   void hidesNoCellAfterStepsThatTheRetentionTimeHasFollowed() throws IOException {
     stepClocksPastTheMaxAge(/* pause= */ Duration.ofSeconds(45));
 
     assertThat(table.readPresence("server-1", "a")).contains(true);
+  }
+
+  @Test
+  @Tag("full")
+  void addsUpStepsAcrossTakeovers() throws IOException {
+    assertThat(table.awaitCode(table.startRuleChange(Duration.ofSeconds(6 * 60 + 150))))
+        .isEqualTo(Code.OK);
+    for (int stepCount = 1; stepCount <= 6; stepCount++) {
+      setClocks(Duration.ofSeconds(50L * stepCount), Duration.ZERO);
+      cluster.awaitActiveCoordinator().crash();
+      cluster.startStoppedNodes();
+      simulation.runFor(Duration.ofSeconds(45));
+    }
+    assertThat(table.readPresence("server-1", "a")).contains(true);
+
+    setClocks(Duration.ZERO, Duration.ZERO);
+    simulation.runFor(Duration.ofSeconds(60));
+
+    assertThat(table.awaitCode(table.startRuleChange(Duration.ofDays(60)))).isEqualTo(Code.OK);
+  }
+
+  @Test
+  @Tag("full")
+  void needsNoOperatorForStepsThatAreCorrected() throws IOException {
+    for (int offsetSeconds : new int[] {40, 0, -40, 0, 45, 5, 50}) {
+      setClocks(Duration.ofSeconds(offsetSeconds), Duration.ZERO);
+      simulation.runFor(Duration.ofSeconds(40));
+    }
+
+    assertThat(table.awaitCode(table.startRuleChange(Duration.ofDays(60)))).isEqualTo(Code.OK);
   }
 
   @Test
