@@ -2,13 +2,31 @@
 
 Found by reading. Each case gives a summary that looks complete, against I14.
 
-## Open: a rollup of a rollup
+## Fixed: a rollup of a rollup
 
-A rollup of a rollup starts after the samples that expire in the finer one's first 12 hours, or in a tenth of their max-age if that is less. That margin is a guess at the finer one's backfill. If the backfill takes longer, or the finer one later lags by the whole max-age, it skips intervals that have expired meanwhile. The coarser one cannot tell a skipped interval from an empty one, and sums the others.
+**Symptom.** A fine rollup backfilled slowly or lagged by its samples' max-age, and skipped the intervals that had expired meanwhile. A coarser one summed the others.
 
-**Test.** `RollupTest.omitsACoarseIntervalThatItsSourceHasPartlySkipped`, which is expected to fail.
+**Cause.** It could not tell a skipped interval from an empty one, and closed its intervals by the clock alone.
 
-**Designs considered; none is built.** A coarser rollup must skip each interval that overlaps a skipped one. The checkpoints cannot hold those, because they expire and may be deleted. Making a coarse interval final when its first sample expires keeps a partial summary, and leaves a new coarse rollup without its history. The finer one's owners have to commit the skipped spans to the catalog before they write a later summary.
+**Fix.** Each checkpoint lists the intervals that its passes have skipped. A coarser rollup closes an interval only when the checkpoints of all its source's shards have computed or skipped each part of it. If one was skipped, it skips the whole interval, and lists that for the next level.
+
+A shard without a checkpoint lists all expired intervals, so a lost checkpoint can only omit summaries. No summary is ever deleted for a skip.
+
+**Rejected.** Spans in the catalog need a call and a schema change, and alone do not suffice: the coarse rollup may already have written a part of the interval. Deleting that is unsafe, since a shard that has lost its checkpoint cannot tell whether it has skipped its whole history.
+
+**Test.** `RollupTest.omitsACoarseIntervalThatItsSourceHasPartlySkipped` and `omitsOnlyTheCoarseIntervalsThatAStalledSourceHasSkipped`.
+
+**Cost.** Reasoned: each coarse shard scans its source's checkpoints once for each interval, and each second while it waits. It shows nothing until its source's backfill has ended, and lags with its source's slowest shard. After a fine rollup has lost its checkpoints, as by an accepted loss, an undelete or a time as a replica, coarse intervals that are not yet closed and start before the oldest sample get no summary. A checkpoint has two more fields.
+
+## Fixed: wrong clocks
+
+**Symptom.** All clocks were two days ahead during a restart. After their correction, the interval that had been open never got its summary.
+
+**Cause.** It had looked expired, and its shard had closed it.
+
+**Fix.** A shard whose closed time is over a minute ahead of the clock reopens the intervals that it has skipped too early, and backfills.
+
+**Test.** `RollupTest.computesTheIntervalsThatWrongClocksMadeLookExpired`.
 
 ## Fixed: a replica
 

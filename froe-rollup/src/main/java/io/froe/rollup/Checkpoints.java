@@ -17,6 +17,7 @@ import io.froe.client.scan.KeyIntervals;
 import io.froe.protocol.KeyInterval;
 import io.froe.protocol.Rollup;
 import io.froe.protocol.RollupCheckpoint;
+import io.froe.protocol.RollupCheckpointOrBuilder;
 import io.froe.protocol.TableDescriptor;
 import io.froe.protocol.keys.RowKeys;
 import java.time.Duration;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of the table in which the rollups of an instance save their progress. A lost or an old
- * checkpoint costs only computation, so any write of one may win.
+ * checkpoint makes no summary wrong, so any write of one may win.
  */
 final class Checkpoints {
   static final String TABLE_ID = "froe-rollup-progress";
@@ -149,6 +150,17 @@ final class Checkpoints {
     private static @Nullable KeyInterval clipKeys(KeyInterval keys, RollupCheckpoint checkpoint) {
       return KeyIntervals.clipInterval(keys, checkpoint.getStartKey(), checkpoint.getEndKey());
     }
+  }
+
+  /** Returns the time before which each interval has been computed or skipped. */
+  static long getFirstMissingMicros(RollupCheckpointOrBuilder checkpoint) {
+    long micros =
+        checkpoint.hasClosing()
+            ? checkpoint.getClosing().getFirstMissingMicros()
+            : checkpoint.getClosedMicros();
+    return checkpoint.hasBackfill()
+        ? Math.min(micros, checkpoint.getBackfill().getFirstMissingMicros())
+        : micros;
   }
 
   /** Returns the time before which each change and each ended interval is reflected. */

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class ChunkReader implements QueryMeter.Limits, AutoCloseable {
   private static final int BUDGET_PARTS_PER_CHUNK = 32;
   private static final int BUDGET_PARTS_PER_WINDOW = 4;
+  private static final int BUDGET_PARTS_WITHOUT_PERMIT = 8;
   private static final int MAX_CHUNK_BYTES = 4 << 20;
 
   /** Lets the late samples of other keys have their turn during a long pass. */
@@ -42,6 +43,7 @@ final class ChunkReader implements QueryMeter.Limits, AutoCloseable {
   private final RollupContext context;
   private final MemoryBudget budget;
   private final RollupKeys keys;
+  private final LargeComputationQueue.Ticket ticket;
   private final List<Summary> summaries = new ArrayList<>();
   private long reservedBytes;
 
@@ -66,7 +68,8 @@ final class ChunkReader implements QueryMeter.Limits, AutoCloseable {
     }
   }
 
-  ChunkReader(RollupContext context, RollupKeys keys) {
+  ChunkReader(RollupContext context, RollupKeys keys, LargeComputationQueue.Ticket ticket) {
+    this.ticket = ticket;
     this.context = context;
     this.keys = keys;
     budget = context.getBudget();
@@ -128,7 +131,7 @@ final class ChunkReader implements QueryMeter.Limits, AutoCloseable {
     Deque<KeyInterval> unread = new ArrayDeque<>(intervals);
     while (!unread.isEmpty()) {
       // An execution keeps all groups of its pages, so each page has its own.
-      try (ChunkReader pageLimits = new ChunkReader(context, keys)) {
+      try (ChunkReader pageLimits = new ChunkReader(context, keys, ticket)) {
         QueryMeter meter = new QueryMeter(pageLimits);
         MergeExecution execution =
             new MergeExecution(
@@ -181,6 +184,9 @@ final class ChunkReader implements QueryMeter.Limits, AutoCloseable {
   public void reserveBytes(long byteCount) {
     if (reservedBytes + byteCount > budget.getMaxBytes() / 2) {
       throw new TooLargeException("the summaries of one interval and row exceed half of " + budget);
+    }
+    if (reservedBytes + byteCount > budget.getMaxBytes() / BUDGET_PARTS_WITHOUT_PERMIT) {
+      ticket.acquirePermit();
     }
     if (!budget.tryReserveBytes(byteCount)) {
       throw new QueryException(Code.UNAVAILABLE, "the server lacks memory now: " + budget);

@@ -5,6 +5,9 @@ import com.google.bigtable.v2.Row;
 import io.froe.client.RowAssembler;
 import io.froe.client.dispatch.Dispatcher;
 import io.froe.client.scan.PageScanner;
+import io.froe.protocol.KeyInterval;
+import io.froe.protocol.RollupCheckpoint;
+import io.froe.protocol.TableDescriptor;
 import io.froe.runtime.ClusterClock;
 import io.froe.runtime.Environment;
 import io.froe.runtime.memory.MemoryBudget;
@@ -33,7 +36,8 @@ public record RollupContext(
     QueryCompiler compiler,
     Predicate<String> isTableSuspended,
     Executor workerExecutor,
-    Executor streamExecutor) {
+    Executor streamExecutor,
+    LargeComputationQueue largeComputations) {
   /** Frees a worker's thread for other rollups while one range is unavailable. */
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
 
@@ -44,6 +48,16 @@ public record RollupContext(
 
   MemoryBudget getBudget() {
     return memory.getBudget(MemoryUse.QUERIES);
+  }
+
+  /** Returns the saved checkpoints that partition {@code keys} of {@code rollupTable}. Blocks. */
+  List<RollupCheckpoint> readCheckpoints(TableDescriptor rollupTable, KeyInterval keys)
+      throws IOException {
+    Checkpoints.Resolver resolver = new Checkpoints.Resolver(rollupTable.getRollup(), keys);
+    if (dispatcher.getRoutingTable().findTable(Checkpoints.getTableName(rollupTable)) != null) {
+      scanRows(Checkpoints.createScan(rollupTable), resolver::addRow);
+    }
+    return resolver.resolveCheckpoints();
   }
 
   /** Blocks until {@code consumer} has had each row of {@code request}. */

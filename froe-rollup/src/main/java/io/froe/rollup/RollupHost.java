@@ -125,16 +125,9 @@ public final class RollupHost {
 
   /** After a merge of ranges, each part continues from its own checkpoint. Blocks. */
   private void startShards(TargetRange range) {
-    Checkpoints.Resolver resolver =
-        new Checkpoints.Resolver(range.getTable().getRollup(), range.getKeys());
+    List<RollupCheckpoint> checkpoints;
     try {
-      if (context
-              .dispatcher()
-              .getRoutingTable()
-              .findTable(Checkpoints.getTableName(range.getTable()))
-          != null) {
-        context.scanRows(Checkpoints.createScan(range.getTable()), resolver::addRow);
-      }
+      checkpoints = context.readCheckpoints(range.getTable(), range.getKeys());
     } catch (IOException e) {
       logger.warn(
           "Cannot read the checkpoints of rollup={}: {}", range.getTable().getName(), e.toString());
@@ -146,7 +139,7 @@ public final class RollupHost {
       }
       return;
     }
-    addShards(range, resolver.resolveCheckpoints());
+    addShards(range, checkpoints);
   }
 
   private synchronized boolean tryDivideShard(

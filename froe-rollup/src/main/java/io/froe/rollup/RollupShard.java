@@ -12,7 +12,10 @@ import io.froe.protocol.KeyInterval;
 import io.froe.protocol.ReaderPosition;
 import io.froe.protocol.Rollup;
 import io.froe.protocol.RollupCheckpoint;
+import io.froe.protocol.RollupCheckpointOrBuilder;
 import io.froe.protocol.RollupPass;
+import io.froe.protocol.RollupSpan;
+import io.froe.protocol.TableDescriptor;
 import io.froe.protocol.keys.RowKeys;
 import io.froe.protocol.rollup.RollupKeys;
 import io.froe.protocol.rollup.RollupTables;
@@ -49,6 +52,12 @@ final class RollupShard {
 
   private static final Duration WARNING_INTERVAL = Duration.ofMinutes(1);
 
+  /** Keeps the checkpoint of a stopped shard from expiring, since coarser rollups need it. */
+  private static final Duration MAX_SAVE_INTERVAL = Duration.ofDays(1);
+
+  /** A closed time that is further ahead of the clock dates from a jump of the clocks. */
+  private static final long MAX_CLOCK_OFFSET_MICROS = TimeUnit.MINUTES.toMicros(1);
+
   /** The failures of a position that no retry overcomes. */
   private static final ImmutableSet<Code> LOST_POSITION_CODES =
       ImmutableSet.of(
@@ -60,6 +69,7 @@ final class RollupShard {
   private final Divider divider;
   private final Rollup rollup;
   private final KeyInterval sourceKeys;
+  private final LargeComputationQueue.Ticket ticket;
   private final SummaryUpdater updater;
   private final RollupCheckpoint.Builder checkpoint;
   private final Queue<ChangedSpans.Task> batchTasks = new ArrayDeque<>();
@@ -67,6 +77,7 @@ final class RollupShard {
   private MarkReader.@Nullable Batch batch;
   private long nextBatchNanos;
   private RollupCheckpoint savedCheckpoint = RollupCheckpoint.getDefaultInstance();
+  private long saveNanos;
   private long nextWarningNanos;
   private volatile ShardState state;
 
@@ -87,9 +98,9 @@ final class RollupShard {
     RollupKeys keys = new RollupKeys(rollup);
     sourceKeys =
         createInterval(keys.alignStart(start.getStartKey()), keys.alignEnd(start.getEndKey()));
-    updater =
-        new SummaryUpdater(context, range, createInterval(start.getStartKey(), start.getEndKey()));
     checkpoint = start.toBuilder();
+    ticket = context.largeComputations().createTicket();
+    updater = new SummaryUpdater(context, range, checkpoint, ticket);
     nextBatchNanos = environment.getMonotonicNanos();
     nextWarningNanos = nextBatchNanos;
     state = ShardState.createInitial(context.clock().getMicros());
@@ -104,15 +115,23 @@ final class RollupShard {
   /** Runs a round, and schedules the next one until the range's assignment ends. Blocks. */
   void runRound() {
     if (!range.isServing()) {
+      ticket.leaveQueue();
       closeReader();
       return;
     }
     boolean hasMoreWork = false;
     try {
-      hasMoreWork = advanceCheckpoint();
+      if (!ticket.isWaiting()) {
+        hasMoreWork = advanceCheckpoint();
+        checkpoint.clearError();
+        ticket.leaveQueue();
+      }
+    } catch (LargeComputationQueue.QueuedException e) {
+      environment.reachProbe("rollup.computation-queued");
       checkpoint.clearError();
     } catch (IOException | RuntimeException e) {
       // Users can write the checkpoints, and no stored row may make a server exit (I12).
+      ticket.leaveQueue();
       recordFailure(e);
     }
     saveCheckpoint();
@@ -121,6 +140,7 @@ final class RollupShard {
       needsDivision = false;
       if (tryDivideShard()) {
         environment.reachProbe("rollup.shard-divided");
+        ticket.leaveQueue();
         closeReader();
         return;
       }
@@ -134,13 +154,19 @@ final class RollupShard {
   private boolean advanceCheckpoint() throws IOException {
     long version = range.getTable().getRollup().getCheckpointVersion();
     if (version != checkpoint.getVersion()) {
-      closeReader();
-      checkpoint.setVersion(version).clearPosition();
+      reopenIntervals(0);
+      checkpoint.setVersion(version);
     }
-    updater.getSource();
-    MarkReader marks = reader == null ? openReader() : reader;
-    long dueMicros = getDueMicros();
-    boolean startsClosing = !checkpoint.hasClosing() && dueMicros > checkpoint.getClosedMicros();
+    TableDescriptor source = updater.getSource();
+    if (isAheadOfClock(checkpoint)) {
+      revertClockJump(source);
+    }
+    long dueMicros = checkpoint.hasClosing() ? checkpoint.getClosedMicros() : findDueMicros(source);
+    if (dueMicros == 0) {
+      return false; // The source's backfill comes first.
+    }
+    MarkReader marks = reader == null ? openReader(dueMicros) : reader;
+    boolean startsClosing = dueMicros > checkpoint.getClosedMicros();
     // The marks of the intervals that are about to be closed need no computation of their own.
     boolean isBatchDue = marks.isPaused() || environment.getMonotonicNanos() - nextBatchNanos >= 0;
     if (batch == null && (startsClosing || isBatchDue)) {
@@ -150,6 +176,7 @@ final class RollupShard {
       checkpoint
           .getClosingBuilder()
           .setStartMicros(checkpoint.getClosedMicros())
+          .setFirstMissingMicros(checkpoint.getClosedMicros())
           .setEndMicros(dueMicros);
       checkpoint.setClosedMicros(dueMicros);
     }
@@ -171,9 +198,73 @@ final class RollupShard {
     return batch != null || checkpoint.hasClosing() || checkpoint.hasBackfill();
   }
 
-  /** Returns the end of the intervals that should be closed by now. */
-  private long getDueMicros() {
-    return RollupTables.roundDown(rollup, getSettledMicros());
+  /**
+   * Returns the end of the intervals that should be closed by now, or the closed time if that is
+   * later. A source that is a rollup must have computed or skipped each part of them. Those with a
+   * skipped part become skipped here.
+   */
+  private long findDueMicros(TableDescriptor source) throws IOException {
+    long closedMicros = checkpoint.getClosedMicros();
+    long dueMicros = RollupTables.roundDown(rollup, getSettledMicros());
+    if (dueMicros <= closedMicros || !RollupTables.isChained(rollup)) {
+      return Math.max(dueMicros, closedMicros);
+    }
+    // A group can have summaries in any shard of the source.
+    List<RollupCheckpoint> sourceCheckpoints =
+        context.readCheckpoints(source, KeyInterval.getDefaultInstance());
+    for (RollupCheckpoint sourceCheckpoint : sourceCheckpoints) {
+      long missingMicros =
+          isAheadOfClock(sourceCheckpoint)
+              ? 0
+              : Checkpoints.getFirstMissingMicros(sourceCheckpoint);
+      dueMicros = Math.min(dueMicros, RollupTables.roundDown(rollup, missingMicros));
+    }
+    for (RollupCheckpoint sourceCheckpoint : sourceCheckpoints) {
+      for (RollupSpan span : sourceCheckpoint.getSkippedSpansList()) {
+        SkippedSpans.addSpan(
+            checkpoint,
+            new TimeSpan(
+                Math.max(closedMicros, RollupTables.roundDown(rollup, span.getStartMicros())),
+                Math.min(dueMicros, RollupTables.roundUp(rollup, span.getEndMicros()))));
+      }
+    }
+    return Math.max(dueMicros, closedMicros);
+  }
+
+  private boolean isAheadOfClock(RollupCheckpointOrBuilder progress) {
+    return progress.getClosedMicros() > context.clock().getExpiryMicros() + MAX_CLOCK_OFFSET_MICROS;
+  }
+
+  /** Computes the intervals again that wrong clocks have closed, or have made look expired. */
+  private void revertClockJump(TableDescriptor source) {
+    environment.reachProbe("rollup.clock-jump-reverted");
+    long firstCompleteMicros = updater.findFirstCompleteMicros(source);
+    reopenIntervals(
+        checkpoint.getSkippedSpansList().stream()
+            .filter(span -> span.getEndMicros() > firstCompleteMicros)
+            .mapToLong(RollupSpan::getStartMicros)
+            .reduce(RollupTables.roundDown(rollup, getSettledMicros()), Math::min));
+  }
+
+  /**
+   * Discards the position, and what the checkpoint says of the intervals from {@code startMicros}.
+   */
+  private void reopenIntervals(long startMicros) {
+    closeReader();
+    long closedMicros = Math.min(startMicros, Checkpoints.getFirstMissingMicros(checkpoint));
+    List<RollupSpan> spans = List.copyOf(checkpoint.getSkippedSpansList());
+    checkpoint
+        .setClosedMicros(closedMicros)
+        .clearPosition()
+        .clearWatermarkMicros()
+        .clearClosing()
+        .clearBackfill()
+        .clearSkippedSpans();
+    for (RollupSpan span : spans) {
+      SkippedSpans.addSpan(
+          checkpoint,
+          new TimeSpan(span.getStartMicros(), Math.min(closedMicros, span.getEndMicros())));
+    }
   }
 
   /** Returns the time before which punctual samples and their marks have arrived. */
@@ -215,7 +306,7 @@ final class RollupShard {
         this, List.of(checkpoint.clone().setEndKey(middleKey).build(), second.build()));
   }
 
-  private MarkReader openReader() throws IOException {
+  private MarkReader openReader(long dueMicros) throws IOException {
     ChangeQuery query =
         ChangeQuery.create(rollup.getSourceTable())
             .withRowRange(sourceKeys.getStartKey(), sourceKeys.getEndKey());
@@ -235,11 +326,11 @@ final class RollupShard {
     }
     // The backfill starts after the position is taken, so it sees each earlier change.
     reader = MarkReader.openReader(context, rollup, query.withStartAtCurrentTime());
-    long closedMicros = Math.max(getDueMicros(), checkpoint.getClosedMicros());
-    checkpoint
-        .setClosedMicros(closedMicros)
-        .clearClosing()
-        .setBackfill(RollupPass.newBuilder().setEndMicros(closedMicros));
+    RollupPass.Builder backfill =
+        RollupPass.newBuilder()
+            .setFirstMissingMicros(Checkpoints.getFirstMissingMicros(checkpoint))
+            .setEndMicros(dueMicros);
+    checkpoint.setClosedMicros(dueMicros).clearClosing().setBackfill(backfill);
     return reader;
   }
 
@@ -276,6 +367,11 @@ final class RollupShard {
         updater.updateChunk(
             ChunkReader.clipIntervals(List.of(sourceKeys), pass.getNextKey(), ByteString.EMPTY),
             new TimeSpan(pass.getStartMicros(), pass.getEndMicros()));
+    long firstCompleteMicros = updater.findFirstCompleteMicros(updater.getSource());
+    SkippedSpans.addSpan(
+        checkpoint,
+        new TimeSpan(
+            pass.getFirstMissingMicros(), Math.min(firstCompleteMicros, pass.getEndMicros())));
     pass.setNextKey(nextKey)
         .setSummaryCount(pass.getSummaryCount() + updater.getSummaryCount() - previousCount);
     needsDivision |=
@@ -321,7 +417,8 @@ final class RollupShard {
 
   private void saveCheckpoint() {
     RollupCheckpoint next = checkpoint.build();
-    if (next.equals(savedCheckpoint)) {
+    long nowNanos = environment.getMonotonicNanos();
+    if (next.equals(savedCheckpoint) && nowNanos - saveNanos < MAX_SAVE_INTERVAL.toNanos()) {
       return;
     }
     try {
@@ -337,6 +434,7 @@ final class RollupShard {
                   /* caller= */ null,
                   /* isCoalesced= */ false));
       savedCheckpoint = next;
+      saveNanos = nowNanos;
     } catch (IOException e) {
       recordFailure(e);
     }

@@ -5,6 +5,7 @@ import io.froe.client.routing.TableRoutes;
 import io.froe.client.scan.KeyIntervals;
 import io.froe.protocol.KeyInterval;
 import io.froe.protocol.Rollup;
+import io.froe.protocol.RollupCheckpointOrBuilder;
 import io.froe.protocol.TableDescriptor;
 import io.froe.protocol.rollup.RollupKeys;
 import io.froe.protocol.rollup.RollupTables;
@@ -22,18 +23,33 @@ import java.util.Optional;
  * the last one was read.
  */
 final class SummaryUpdater {
+  private static final int AGE_FACTOR = 16;
+
   private final RollupContext context;
   private final TargetRange range;
+  private final RollupCheckpointOrBuilder checkpoint;
+  private final LargeComputationQueue.Ticket ticket;
   private final KeyInterval shardKeys;
   private final Rollup rollup;
   private final RollupKeys keys;
   private final Counter summaryCounter;
   private long summaryCount;
 
-  SummaryUpdater(RollupContext context, TargetRange range, KeyInterval shardKeys) {
+  /** {@code checkpoint} is the shard's changing one, whose skipped spans get no summary. */
+  SummaryUpdater(
+      RollupContext context,
+      TargetRange range,
+      RollupCheckpointOrBuilder checkpoint,
+      LargeComputationQueue.Ticket ticket) {
+    this.checkpoint = checkpoint;
+    this.ticket = ticket;
     this.context = context;
     this.range = range;
-    this.shardKeys = shardKeys;
+    shardKeys =
+        KeyInterval.newBuilder()
+            .setStartKey(checkpoint.getStartKey())
+            .setEndKey(checkpoint.getEndKey())
+            .build();
     rollup = range.getTable().getRollup();
     keys = new RollupKeys(rollup);
     summaryCounter = context.environment().getMeterRegistry().counter(RollupHost.SUMMARY_METRIC);
@@ -71,15 +87,14 @@ final class SummaryUpdater {
     if (span.isEmpty() || intervals.isEmpty()) {
       return ByteString.EMPTY;
     }
-    ChunkReader reader = new ChunkReader(context, keys);
+    ChunkReader reader = new ChunkReader(context, keys, ticket);
     try (reader) {
       List<Summary> summaries =
           reader.readSummaries(source, new SummaryQuery(rollup, source, form), intervals, span);
       context.environment().reachProbe("rollup.chunk-read");
       storeSummaries(clipAtEnd(intervals, reader), span, summaries);
     } catch (ChunkReader.TooLargeException e) {
-      long middleMicros =
-          RollupTables.roundDown(rollup, (span.startMicros() + span.endMicros()) / 2);
+      long middleMicros = selectMiddleMicros(span);
       if (middleMicros == span.startMicros()) {
         updateInWindows(clipAtEnd(intervals, reader), span, form);
         return reader.getEndKey();
@@ -91,6 +106,18 @@ final class SummaryUpdater {
     return reader.getEndKey();
   }
 
+  /**
+   * Returns where to divide {@code span}. A backfill starts in 1970, and each halving reads the
+   * samples again, so the later part is limited to a multiple of its own age.
+   */
+  private long selectMiddleMicros(TimeSpan span) {
+    long ageMicros = context.clock().getExpiryMicros() - span.endMicros();
+    long maxLengthMicros = Math.max(rollup.getIntervalMicros(), AGE_FACTOR * ageMicros);
+    return RollupTables.roundDown(
+        rollup,
+        Math.max((span.startMicros() + span.endMicros()) / 2, span.endMicros() - maxLengthMicros));
+  }
+
   /** Reads all samples of {@code intervals} once for each part of their summaries that fits. */
   private void updateInWindows(List<KeyInterval> intervals, TimeSpan span, SummaryQuery.Form form)
       throws IOException {
@@ -98,7 +125,7 @@ final class SummaryUpdater {
     while (true) {
       context.environment().reachProbe("rollup.groups-divided");
       TableDescriptor source = getSource();
-      try (ChunkReader reader = new ChunkReader(context, keys)) {
+      try (ChunkReader reader = new ChunkReader(context, keys, ticket)) {
         SummaryWindow window =
             reader.readWindow(
                 source,
@@ -148,21 +175,29 @@ final class SummaryUpdater {
     if (completeSpan.isEmpty()) {
       return;
     }
+    for (TimeSpan part : SkippedSpans.subtractSpans(checkpoint, completeSpan)) {
+      replaceSummaries(intervals, part, summaries);
+    }
+  }
+
+  private void replaceSummaries(List<KeyInterval> intervals, TimeSpan span, List<Summary> summaries)
+      throws IOException {
     ByteString startKey = shardKeys.getStartKey();
     ByteString endKey = shardKeys.getEndKey();
     List<Summary> ownSummaries =
         summaries.stream()
-            .filter(summary -> summary.startMicros() >= completeSpan.startMicros())
+            .filter(summary -> summary.startMicros() >= span.startMicros())
+            .filter(summary -> summary.startMicros() < span.endMicros())
             .filter(summary -> summary.isStoredIn(startKey, endKey))
             .toList();
     new SummaryWriter(context, range)
         .replaceSummaries(
-            ChunkReader.clipIntervals(intervals, startKey, endKey), completeSpan, ownSummaries);
+            ChunkReader.clipIntervals(intervals, startKey, endKey), span, ownSummaries);
     summaryCount += ownSummaries.size();
     summaryCounter.increment(ownSummaries.size());
   }
 
-  private long findFirstCompleteMicros(TableDescriptor source) {
+  long findFirstCompleteMicros(TableDescriptor source) {
     ClusterClock clock = context.clock();
     return RollupTables.findFirstCompleteMicros(
         rollup, source, Math.max(clock.getExpiryMicros(), clock.getRetentionMicros()));

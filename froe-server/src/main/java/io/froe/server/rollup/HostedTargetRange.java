@@ -5,6 +5,7 @@ import io.froe.client.dispatch.Dispatcher;
 import io.froe.protocol.KeyInterval;
 import io.froe.protocol.RangeState;
 import io.froe.protocol.TableDescriptor;
+import io.froe.rollup.LargeComputationQueue;
 import io.froe.rollup.RollupContext;
 import io.froe.rollup.RollupHost;
 import io.froe.rollup.TargetRange;
@@ -35,7 +36,8 @@ public record HostedTargetRange(RangeHost host, Range range) implements TargetRa
             new QueryCompiler(),
             name -> ranges.getSuspendedTableNames().contains(name),
             environment.createExecutor("rollup", Math.max(4, environment.getProcessorCount() / 4)),
-            environment.createExecutor("rollup-stream", 1)),
+            environment.createExecutor("rollup-stream", 1),
+            new LargeComputationQueue()),
         tableId ->
             hosting.listRanges(tableId).stream()
                 .<TargetRange>map(range -> new HostedTargetRange(hosting, range))

@@ -120,9 +120,6 @@ final class RollupTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/oldest-summaries-are-partial.md",
-      withExceptions = AssertionError.class)
   void omitsACoarseIntervalThatItsSourceHasPartlySkipped() throws IOException {
     startCluster(SimulatedCluster.createBuilder(41));
     setMaxAge(Duration.ofHours(5));
@@ -138,6 +135,52 @@ final class RollupTest {
     simulation.runFor(DELAY);
 
     assertSummaries("a 1 6 6 6 6");
+  }
+
+  @Test
+  void omitsOnlyTheCoarseIntervalsThatAStalledSourceHasSkipped() throws IOException {
+    startCluster(SimulatedCluster.createBuilder(41));
+    setMaxAge(Duration.ofHours(5));
+    for (int minute : new int[] {10, 245, 265, 290, 310}) {
+      putSample("a#1#day", minute, minute);
+    }
+    createRollup(Duration.ofMinutes(10), null);
+    createCoarseRollup();
+    advanceClocks(hourMicros + 255 * MINUTE_MICROS);
+    assertSummaries("a 1 10 10 10 10");
+    setStreamEnabled(false);
+
+    // The source has one summary of the fifth hour, and will skip the second.
+    advanceClocks(hourMicros + (5 * 60 + 275) * MINUTE_MICROS);
+    assertSummaries("a 1 10 10 10 10");
+    setStreamEnabled(true);
+
+    assertSummaries("a 1 10 10 10 10", "a 1 310 310 310 310");
+    rollup =
+        createAdmin()
+            .createRollup(
+                rollup,
+                new RollupRequest(
+                    "pairs", HOUR.multipliedBy(2), null, null, List.of(), null, null));
+    simulation.runFor(DELAY);
+    assertThat(readSummaries()).isSubsetOf("a 1 10 10 10 10", "a 1 310 310 310 310");
+  }
+
+  @Test
+  void computesTheIntervalsThatWrongClocksMadeLookExpired() throws IOException {
+    startCluster(SimulatedCluster.createBuilder(41));
+    setMaxAge(Duration.ofHours(5));
+    createRollup(Duration.ofMinutes(1), Rollup.ValueType.INT64);
+    assertSummaries();
+    putSample("a#1#day", (int) getSampleAge(0).toMinutes() + 1, 3);
+    for (Duration offset : List.of(Duration.ofDays(2), Duration.ZERO)) {
+      cluster.getNodeNames().forEach(name -> cluster.getProcess(name).crash());
+      cluster.getNodeNames().forEach(name -> cluster.setClockOffset(name, offset));
+      cluster.startStoppedNodes();
+      simulation.runFor(Duration.ofSeconds(60));
+    }
+
+    assertSummaries("a#1 1 3 3 3 3");
   }
 
   @ParameterizedTest
@@ -292,8 +335,18 @@ final class RollupTest {
   @Tag("full")
   @ExpectedToFail("journal/bugs/large-rollups-starve-each-other.md")
   void finishesSeveralRollupsOfManyGroupsOnOneServer() throws IOException {
-    startCluster(
-        SimulatedCluster.createBuilder(41).setServerCount(1).putSetting("server.memory", "16MB"));
+    assertLargeRollupsFinish(SimulatedCluster.createBuilder(41));
+  }
+
+  @Test
+  @Tag("full")
+  void finishesSeveralRollupsOfManyGroupsWithoutPacing() throws IOException {
+    assertLargeRollupsFinish(
+        SimulatedCluster.createBuilder(41).putSetting("api.costly-work-fraction", "1"));
+  }
+
+  private void assertLargeRollupsFinish(SimulatedCluster.Builder builder) throws IOException {
+    startCluster(builder.setServerCount(1).putSetting("server.memory", "16MB"));
     for (int device = 10_000; device < 10_000 + MANY_GROUP_COUNT; device++) {
       putSample("a#" + device + "#day", 1, device);
     }
