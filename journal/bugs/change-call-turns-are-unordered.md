@@ -6,6 +6,10 @@
 
 **Cause.** A refused call ends the oldest one, but the freed memory goes to whichever call arrives next. The turns therefore have no order, and the wait has no bound.
 
-**Open.** An order needs a queue of waiting calls, which takes the memory that is lacking, or a ticket that Google's clients do not return. The budget is 4% of the heap, so a server of 1 GB reaches it only with thousands of calls.
+**Fix.** The server remembers up to 4,096 refused readers by a hash of their table and partition, in the order of their first refusals. Free memory is kept for the earlier ones that have called within 2 s. Clients need no ticket for that.
 
-**Test.** `ChangeCallSlotsTest.admitsEachReaderOfTwentyTimesTheBudgetWithinAMinute`, expected to fail.
+Two readers of the same partition share a position, and one that backs off for longer than 2 s has no memory kept, so its wait still has no bound.
+
+**Test.** `ChangeCallSlotsTest.admitsEachReaderOfTwentyTimesTheBudgetWithinAMinute`.
+
+**Cost.** Reasoned: up to 400 KB of heap while calls are refused. Memory can stay unused for 2 s after a refused reader has gone to another server.

@@ -18,6 +18,7 @@ import io.froe.server.api.stream.PacedStream;
 import io.froe.server.api.stream.StalledScans;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 
@@ -95,7 +96,9 @@ public final class ChangeStreamService {
       return;
     }
     long callBytes = CALL_OVERHEAD_BYTES + (long) REQUEST_EXPANSION * message.getSerializedSize();
-    ChangeCallSlots.Slot slot = slots.tryAcquireSlot(callBytes);
+    ChangeCallSlots.Slot slot =
+        slots.tryAcquireSlot(
+            Objects.hash(message.getTableName(), message.getPartition()), callBytes);
     if (slot == null) {
       observer.onError(slots.createRefusal().asException());
       return;

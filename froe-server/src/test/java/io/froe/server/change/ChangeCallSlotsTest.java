@@ -20,7 +20,6 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class ChangeCallSlotsTest {
   private static final int SLOT_COUNT = 4;
@@ -31,9 +30,6 @@ final class ChangeCallSlotsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/change-call-turns-are-unordered.md",
-      withExceptions = AssertionError.class)
   void admitsEachReaderOfTwentyTimesTheBudgetWithinAMinute() {
     assertThat(countAdmittedReaders(20 * SLOT_COUNT)).isEqualTo(20 * SLOT_COUNT);
   }
@@ -55,7 +51,8 @@ final class ChangeCallSlotsTest {
         for (int reader : readers) {
           ChangeCallSlots.Slot slot =
               slotsByReader.computeIfAbsent(
-                  reader, unused -> slots.tryAcquireSlot(budget.getMaxBytes() / SLOT_COUNT));
+                  reader,
+                  unused -> slots.tryAcquireSlot(reader, budget.getMaxBytes() / SLOT_COUNT));
           if (slot != null) {
             admittedReaders.add(reader);
             if (slot.isRevoked()) {
