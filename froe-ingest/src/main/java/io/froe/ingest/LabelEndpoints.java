@@ -124,10 +124,13 @@ final class LabelEndpoints {
   }
 
   /** Parses seconds since 1970, or a time of RFC 3339. */
-  private static long parseMicros(String text) {
+  static long parseMicros(String text) {
     Double seconds = Doubles.tryParse(text);
-    return seconds != null && Double.isFinite(seconds)
-        ? Math.round(seconds * 1e6)
-        : TimeUnit.MICROSECONDS.convert(Duration.between(Instant.EPOCH, Instant.parse(text)));
+    if (seconds != null && Double.isFinite(seconds)) {
+      return Math.round(seconds * 1e6);
+    }
+    // Prometheus's maximal time has a year of nine digits, which Java expects with a sign.
+    Instant time = Instant.parse(text.replaceFirst("^(?=\\d{5})", "+"));
+    return TimeUnit.MICROSECONDS.convert(Duration.between(Instant.EPOCH, time));
   }
 }

@@ -39,6 +39,11 @@ final class LineScanner {
   private int lineNumber = 1;
   private boolean hasEscapes;
 
+  /** The start of the current line's last string that {@link #isCutText} suspects, or -1. */
+  private int cutTextStart = -1;
+
+  private int cutTextLineNumber;
+
   LineScanner(byte[] input, int limit) {
     this.input = input;
     this.limit = limit;
@@ -61,6 +66,7 @@ final class LineScanner {
   /** Skips blank lines and comments, and returns false at the end of the input. */
   boolean findLine() {
     hasEscapes = false;
+    cutTextStart = -1;
     boolean isComment = false;
     for (; position < limit; position++) {
       byte next = input[position];
@@ -132,15 +138,27 @@ final class LineScanner {
     if (end < 0) {
       throw createError("a string does not end with a quote", position - 1);
     }
+    if (isCutText(position, end)) {
+      cutTextStart = position;
+      cutTextLineNumber = lineNumber;
+    }
     advanceTo(end + 1);
     return end;
   }
 
-  /** Skips the rest of an invalid line. A line break in one of its strings does not end it. */
+  /**
+   * Skips the rest of an invalid line. A line break in one of its strings does not end it, unless
+   * that string was cut.
+   */
   void skipLine() {
+    if (cutTextStart >= 0) {
+      position = cutTextStart;
+      lineNumber = cutTextLineNumber;
+    }
     while (position < limit && input[position] != '\n') {
       boolean isText = input[position] == '"' && position > 0 && input[position - 1] == '=';
-      advanceTo(Math.max(position, isText ? findClosingQuote(position + 1) : -1) + 1);
+      int end = isText ? findClosingQuote(position + 1) : -1;
+      advanceTo((end < 0 || isCutText(position + 1, end) ? position : end) + 1);
     }
   }
 
@@ -249,6 +267,19 @@ final class LineScanner {
         index + 1 == limit
             || (index + 1 < limit && isIn(VALUE_DELIMITERS | BLANKS, input[index + 1]));
     return endsField ? index : -1;
+  }
+
+  /** Returns whether the quote at {@code end} can as well open a string of a later line. */
+  private boolean isCutText(int start, int end) {
+    if (input[end - 1] != '=') {
+      return false;
+    }
+    for (int index = start; index < end; index++) {
+      if (input[index] == '\n') {
+        return findClosingQuote(end + 1) >= 0;
+      }
+    }
+    return false;
   }
 
   private void advanceTo(int newPosition) {

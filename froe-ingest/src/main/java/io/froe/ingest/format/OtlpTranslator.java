@@ -19,6 +19,7 @@ import io.opentelemetry.proto.metrics.v1.NumberDataPoint;
 import io.opentelemetry.proto.metrics.v1.ResourceMetrics;
 import io.opentelemetry.proto.metrics.v1.SummaryDataPoint;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -28,6 +29,7 @@ import java.util.stream.Collectors;
 public final class OtlpTranslator {
   private static final long STALE_MARKER_BITS = 0x7ff0000000000002L;
   private static final int MAX_NAME_LENGTH = 1024;
+  private static final String EXPORTED_PREFIX = "exported_";
   private static final String SERVICE_NAME = "service_name";
   private static final String SERVICE_NAMESPACE = "service_namespace";
   private static final String SERVICE_INSTANCE = "service_instance_id";
@@ -185,13 +187,25 @@ public final class OtlpTranslator {
     labels.putAll(targetLabels);
   }
 
-  /** Frees {@code name} as a scrape does, so that the attribute still distinguishes series. */
+  /**
+   * Frees {@code name} as a scrape does. Its earlier renamings get a further prefix, so that
+   * different attributes never become the same labels.
+   */
   private void renameAttribute(String name) {
-    String value = labels.remove(name);
-    while (value != null) {
-      name = "exported_" + name;
-      value = labels.put(name, value);
+    Map<String, String> renamedLabels = new TreeMap<>();
+    for (Iterator<Map.Entry<String, String>> entries = labels.entrySet().iterator();
+        entries.hasNext(); ) {
+      Map.Entry<String, String> label = entries.next();
+      int offset = 0;
+      while (label.getKey().startsWith(EXPORTED_PREFIX, offset)) {
+        offset += EXPORTED_PREFIX.length();
+      }
+      if (label.getKey().length() == offset + name.length() && label.getKey().endsWith(name)) {
+        renamedLabels.put(EXPORTED_PREFIX + label.getKey(), label.getValue());
+        entries.remove();
+      }
     }
+    labels.putAll(renamedLabels);
   }
 
   private void emitLabels(String addedName, double addedValue) {

@@ -77,6 +77,14 @@ final class LineProtocolParserTest {
   }
 
   @Test
+  void anUnterminatedStringDoesNotEndAtTheOpeningQuoteOfALaterLine() {
+    assertThat(parseText("m f=\"a\nm f=2\nm f=\" c\"\nm,a f=\"d\nm f=3\nm f=\",e\"\nx"))
+        .map(event -> event.replaceFirst(": .*", ""))
+        .containsExactly(
+            "!1", "m_f[] 2.0 @7", "m_f[] < c> @7", "!4", "m_f[] 3.0 @7", "m_f[] <,e> @7", "!7");
+  }
+
+  @Test
   void aStringOfAnInvalidLineIsNeverReadAsLines() {
     assertThat(parseText("m,a f=\"x\ninner f=1\n\"\nm f=2")).hasSize(2).endsWith("m_f[] 2.0 @7");
   }

@@ -84,7 +84,9 @@ final class OtlpTranslatorTest {
               "resource": {"attributes": [{"key": "service.name", "value": {"stringValue": "api"}}]},
               "scopeMetrics": [{"metrics": [
                 {"name": "runs", "gauge": {"dataPoints": [{"timeUnixNano": "1000", "asDouble": 1, "attributes": [
-                  {"key": "job", "value": {"stringValue": "a"}}, {"key": "exported_job", "value": {"stringValue": "b"}}]}]}},
+                  {"key": "job", "value": {"stringValue": "a"}}, {"key": "exported_job", "value": {"stringValue": "b"}}]},
+                  {"timeUnixNano": "1000", "asDouble": 2, "attributes": [{"key": "job", "value": {"stringValue": "x"}}]},
+                  {"timeUnixNano": "1000", "asDouble": 3, "attributes": [{"key": "exported_job", "value": {"stringValue": "x"}}]}]}},
                 {"name": "wait", "histogram": {"aggregationTemporality": 2, "dataPoints": [
                   {"timeUnixNano": "1000", "count": "6", "attributes": [{"key": "le", "value": {"stringValue": "c"}}]}]}}]}]}]}
             """,
@@ -93,6 +95,8 @@ final class OtlpTranslatorTest {
     assertThat(translateRequest(request.build()))
         .containsExactly(
             "runs[exported_exported_job:b, exported_job:a, job:api] 1.0 @1",
+            "runs[exported_job:x, job:api] 2.0 @1",
+            "runs[exported_exported_job:x, job:api] 3.0 @1",
             "wait_count[exported_le:c, job:api] 6.0 @1",
             "wait_bucket[exported_le:c, job:api, le:+Inf] 6.0 @1");
   }
