@@ -27,6 +27,7 @@ import io.froe.protocol.TableCreated;
 import io.froe.protocol.TableDescriptor;
 import io.froe.protocol.WatermarkAdvanced;
 import io.froe.protocol.WorkFailuresChanged;
+import io.froe.protocol.replication.ReplicatedTables;
 import io.froe.storage.change.ChangeHistories;
 import java.util.List;
 
@@ -126,6 +127,10 @@ final class RecordApplier {
         catalog.putRange(range.toBuilder().clearChanges().build());
         removeFileReferences(ChangeHistories.listFiles(range.getChanges().getFilesList()));
       }
+    }
+    if (ReplicatedTables.isCopying(descriptor) && !ReplicatedTables.isCopying(table.descriptor)) {
+      // Its rows are about to be replaced, so a later flush would not save those of the start.
+      saves.abortSaves(descriptor.getId());
     }
     table.descriptor = descriptor;
     addRoutingChange(Kind.TABLE, descriptor.getId());

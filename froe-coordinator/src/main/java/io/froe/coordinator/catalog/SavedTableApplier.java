@@ -54,7 +54,7 @@ final class SavedTableApplier {
     }
   }
 
-  /** Removes what waits for the flush of a table that is gone. */
+  /** Removes what waits for the flush of a table whose rows are gone. */
   void abortSaves(long tableId) {
     for (SavedTable saved : List.copyOf(catalog.savedTables.getTables())) {
       if (saved.getPendingTableId() == tableId) {

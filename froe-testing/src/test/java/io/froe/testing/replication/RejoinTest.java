@@ -4,8 +4,11 @@ import static io.froe.testing.replication.TablePair.FAMILY;
 import static io.froe.testing.replication.TablePair.assertFailure;
 import static io.froe.testing.replication.TablePair.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.bigtable.admin.v2.ColumnFamily;
+import com.google.bigtable.admin.v2.CreateBackupRequest;
+import com.google.bigtable.admin.v2.GetBackupRequest;
 import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest.Modification;
 import com.google.bigtable.v2.Mutation;
 import com.google.bigtable.v2.Row;
@@ -17,6 +20,8 @@ import io.froe.protocol.Replication.State;
 import io.froe.protocol.ReplicationStatus;
 import io.froe.protocol.ReplicationUpdate;
 import io.froe.protocol.RowChange;
+import io.froe.protocol.SavedTable;
+import io.froe.simulation.Breakpoint;
 import io.froe.testing.simulation.SimulatedCluster;
 import java.io.IOException;
 import java.time.Duration;
@@ -49,6 +54,40 @@ class RejoinTest {
       pair.setLinkOpen(true);
 
       pair.verifyReplica(pair.second);
+    }
+  }
+
+  @Test
+  void abortsABackupThatIsPendingAtTheDemotion() throws IOException {
+    try (TablePair pair = new TablePair(1)) {
+      pair.startStreaming();
+      pair.setLinkOpen(false);
+      pair.table.putRow("acknowledged", "value");
+      pair.promoteReplica(pair.second, /* isForced= */ true);
+      Breakpoint flush = pair.simulation.addBreakpoint("flush.before-commit");
+      CreateBackupRequest.Builder request =
+          CreateBackupRequest.newBuilder()
+              .setParent(pair.table.getName().replaceFirst("/tables/.*", "/clusters/c"))
+              .setBackupId("daily");
+      request
+          .getBackupBuilder()
+          .setSourceTable(pair.table.getName())
+          .getExpireTimeBuilder()
+          .setSeconds(pair.simulation.getWallMicros() / 1_000_000 + 86_400);
+      SavedTable backup =
+          pair.first.getAdmin().call(AdminServiceGrpc.getCreateBackupMethod(), request.build());
+      assertThat(backup.getPendingTableId()).isNotZero();
+
+      pair.setLinkOpen(true);
+      pair.verifyReplica(pair.first);
+      flush.resume();
+      pair.simulation.runFor(Duration.ofSeconds(10));
+
+      GetBackupRequest query =
+          GetBackupRequest.newBuilder().setName(backup.getBackupName()).build();
+      assertThatThrownBy(
+              () -> pair.first.getAdmin().call(AdminServiceGrpc.getGetBackupMethod(), query))
+          .hasMessageContaining("NOT_FOUND");
     }
   }
 
