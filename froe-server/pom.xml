@@ -31,6 +31,10 @@
       <artifactId>froe-rollup</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.froe</groupId>
+      <artifactId>froe-metrics</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.grpc</groupId>
       <artifactId>grpc-services</artifactId>
     </dependency>

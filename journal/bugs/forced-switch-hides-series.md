@@ -1,11 +1,15 @@
-# After a forced switch, a metrics table has samples that label matchers miss
+# After a forced switch, a metrics table had samples that label matchers missed
 
 **Found by.** An independent check of replication.
 
-**Symptom.** New series arrived while the link failed. After the forced promotion, SQL returned 2 of 2,903 series that a matcher did not find. By reading, a further sample of the same day restores a series.
+**Symptom.** New series arrived while the link failed. After the forced promotion, SQL returned 2 of 2,903 series that a matcher did not find.
 
-**Cause.** The ranges of the index and those of the samples are replicated independently, so a replica can have a sample without its postings.
+**Cause.** The ranges of the index and those of the samples are replicated independently, so a replica can have a sample without its postings. Holding samples back to the index's watermark does not suffice, because one call writes both concurrently. The same holds for a replica after `replication stop`, for a backup, whose ranges flush at different times, and for an accepted loss.
 
-**Open.** No fix was built. Holding samples back to the index's watermark does not suffice: one call writes both concurrently, so a sample can be committed before its postings. A fix must index all sample rows again after a forced promotion, since a recent write can be for any day. That needs a background job with a durable mark, so that it neither delays the promotion nor ends with a crash.
+**Fix.** Each of these events, and an undelete, sets the table's `index_repair_version`. While it is set, reads ignore the index and scan the samples. The owner of the first range writes the postings of all samples, and then has the coordinator clear the field if it is unchanged. A replica copies the field, so a planned switch continues a repair.
 
-**Test.** `MetricReplicationTest.findsEveryStoredSeriesAfterAForcedSwitch` is expected to fail.
+Writes after the mark need no repair: it changes the schema version, which empties the servers' caches of indexed series.
+
+**Test.** `MetricReplicationTest.findsEveryStoredSeriesAfterAForcedSwitch` and `repairsTheIndexOfARestoredBackupThroughACrash`, which removes the postings before the backup instead of racing with it.
+
+**Cost.** Reasoned: one server reads one cell of each column of each row, and starts again if it crashes. Until it has finished, a read scans all rows with its metric's prefix, or all rows if it names no metric, and can time out in a large table. Lists of labels then need memory for all series of their interval.

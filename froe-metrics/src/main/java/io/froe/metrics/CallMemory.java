@@ -24,6 +24,10 @@ final class CallMemory implements AutoCloseable {
     reservation = new MemoryReservation(budget);
   }
 
+  long getUsedBytes() {
+    return usedBytes;
+  }
+
   void reserveString(String text) throws FroeException {
     reserveBytes(BYTES_PER_STRING + 2L * text.length());
   }

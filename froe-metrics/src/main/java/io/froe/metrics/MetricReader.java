@@ -2,13 +2,13 @@ package io.froe.metrics;
 
 import com.google.bigtable.v2.ColumnRange;
 import com.google.bigtable.v2.RowFilter;
+import com.google.bigtable.v2.RowRange;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.froe.client.status.FroeException;
 import io.froe.protocol.metrics.MetricTables;
 import java.io.IOException;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -27,7 +27,11 @@ public final class MetricReader implements AutoCloseable {
   private final TableScanner scanner;
   private final CallMemory memory;
 
-  MetricReader(TableScanner scanner, CallMemory memory) {
+  /** Otherwise each read scans the rows of its metrics, or all rows. */
+  private final boolean isIndexComplete;
+
+  MetricReader(TableScanner scanner, CallMemory memory, boolean isIndexComplete) {
+    this.isIndexComplete = isIndexComplete;
     this.scanner = scanner;
     this.memory = memory;
   }
@@ -68,7 +72,7 @@ public final class MetricReader implements AutoCloseable {
   private List<String> listTexts(
       String indexedLabel, Selector selector, Function<Series, Stream<String>> extractor)
       throws IOException {
-    if (selector.matchers().isEmpty()) {
+    if (selector.matchers().isEmpty() && isIndexComplete) {
       return List.copyOf(
           new IndexReader(scanner, memory, selector).listValues(indexedLabel, value -> true));
     }
@@ -84,7 +88,7 @@ public final class MetricReader implements AutoCloseable {
       return List.of();
     }
     IndexReader index = new IndexReader(scanner, memory, selector);
-    Set<String> locators = index.findLocators();
+    Iterable<RowRange> rows = selectRows(index, selector);
     RowFilter.Chain.Builder filters =
         TableScanner.selectCells(
             MetricTables.NUMBER_FAMILY, selector.startMicros(), selector.endMicros());
@@ -96,12 +100,20 @@ public final class MetricReader implements AutoCloseable {
       filters.addFiltersBuilder().setCellsPerColumnLimitFilter(1);
     }
     SeriesCollector collector = new SeriesCollector(selector, memory, includesSamples);
-    scanner.scanCells(
-        Iterables.transform(
-            locators, locator -> Days.selectRows(locator + SampleKeys.DELIMITER, selector)),
-        filters,
-        collector);
+    scanner.scanCells(rows, filters, collector);
     return collector.listSeries();
+  }
+
+  private Iterable<RowRange> selectRows(IndexReader index, Selector selector) throws IOException {
+    if (isIndexComplete) {
+      return Iterables.transform(
+          index.findLocators(),
+          locator -> Days.selectRows(locator + SampleKeys.DELIMITER, selector));
+    }
+    List<String> metricNames = index.findMetricNames();
+    return metricNames == null
+        ? List.of(SampleKeys.selectRowsFrom(SampleKeys.FIRST_KEY))
+        : SampleKeys.selectMetrics(metricNames);
   }
 
   /** A metric's qualifiers are its name, and its name before a JSON object. */

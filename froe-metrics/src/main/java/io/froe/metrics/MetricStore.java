@@ -148,7 +148,8 @@ public final class MetricStore {
             deadlineNanos),
         new CallMemory(
             memory.getBudget(MemoryUse.QUERIES),
-            "select fewer series or a shorter time, or raise query.memory-fraction"));
+            "select fewer series or a shorter time, or raise query.memory-fraction"),
+        /* isIndexComplete= */ table.getIndexRepairVersion() == 0);
   }
 
   /** Even a refusal is transient: the next batch is checked against the table as it is then. */

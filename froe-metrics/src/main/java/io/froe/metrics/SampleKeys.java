@@ -1,11 +1,16 @@
 package io.froe.metrics;
 
+import com.google.bigtable.v2.RowRange;
+import com.google.common.base.Utf8;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.froe.protocol.keys.RowKeys;
 import io.froe.protocol.metrics.MetricTables;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The keys of the rows of samples: {@code SHARD#PREFIX#ID#DAY#LABELS}.
@@ -25,6 +30,9 @@ final class SampleKeys {
   static final String SERIES_SIZE_ERROR =
       "the metric name and the labels, as JSON, exceed the limit of " + MAX_SERIES_BYTES + " bytes";
 
+  /** No row of samples has a lower key. */
+  static final String FIRST_KEY = "0";
+
   /** The shard's digit and its delimiter. */
   static final int SHARD_LENGTH = 2;
 
@@ -35,6 +43,35 @@ final class SampleKeys {
   static final int KEY_OVERHEAD_BYTES = SHARD_LENGTH + ID_LENGTH + 1 + DAY_LENGTH + 1;
 
   private SampleKeys() {}
+
+  /** Returns the rows of samples from {@code startKey} on. */
+  static RowRange selectRowsFrom(String startKey) {
+    return RowRange.newBuilder()
+        .setStartKeyClosed(ByteString.copyFromUtf8(startKey))
+        .setEndKeyOpen(MetricTables.INDEX_KEY_PREFIX)
+        .build();
+  }
+
+  /** Returns, in key order, all rows that can have one of the metrics {@code storedNames}. */
+  static List<RowRange> selectMetrics(List<String> storedNames) {
+    return storedNames.stream()
+        .flatMap(
+            name ->
+                IntStream.range(0, MetricTables.SHARD_COUNT)
+                    .mapToObj(Integer::toHexString)
+                    .map(shard -> shard + DELIMITER + getMetricPrefix(name) + DELIMITER))
+        .filter(prefix -> Utf8.encodedLength(prefix) <= MAX_SERIES_BYTES + SHARD_LENGTH + 1)
+        .map(ByteString::copyFromUtf8)
+        .distinct()
+        .sorted(RowKeys::compareKeys)
+        .map(
+            prefix ->
+                RowRange.newBuilder()
+                    .setStartKeyClosed(prefix)
+                    .setEndKeyOpen(RowKeys.getPrefixEnd(prefix))
+                    .build())
+        .toList();
+  }
 
   static int getShard(NameDictionary.Name row) {
     return (int) (row.hash() >>> Integer.SIZE) & (MetricTables.SHARD_COUNT - 1);

@@ -4,6 +4,8 @@ import com.google.common.annotations.VisibleForTesting;
 import io.froe.client.dispatch.Dispatcher;
 import io.froe.client.routing.RoutingTable;
 import io.froe.log.write.LogWriter;
+import io.froe.metrics.IndexRepairer;
+import io.froe.protocol.AdminServiceGrpc;
 import io.froe.protocol.AllocateIncarnationResponse;
 import io.froe.protocol.CoordinatorServiceGrpc;
 import io.froe.protocol.ServerAddress;
@@ -349,6 +351,15 @@ public final class TableServer {
             context.getMemoryPool(),
             context.getClock(),
             name -> context.getSuspendedTableNames().contains(name)));
+    IndexRepairer.start(
+        environment,
+        dataApi.getReservedDispatcher(),
+        context.getMemoryPool(),
+        tableId ->
+            hosting.listRanges(tableId).stream()
+                .anyMatch(range -> range.getDescriptor().getStartKey().isEmpty()),
+        (update, timeout) ->
+            locator.forwardCall(AdminServiceGrpc.getUpdateTableOptionsMethod(), update, timeout));
     RollupHost rollups = HostedTargetRange.startRollups(hosting, dataApi.getReservedDispatcher());
     condition =
         () ->

@@ -136,6 +136,7 @@ public final class TableCommand {
           describeTable(table)
               .addField("metrics", MetricTables.isMetricTable(table))
               .addField("unfinished_drop", table.getIndexDropVersion() != 0)
+              .addField("repairing_index", table.getIndexRepairVersion() != 0)
               .addField(
                   "max_future",
                   table.getMaxFutureMicros() == 0

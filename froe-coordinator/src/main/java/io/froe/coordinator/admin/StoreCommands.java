@@ -8,6 +8,7 @@ import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogServer;
 import io.froe.coordinator.catalog.ReplicationRules;
 import io.froe.coordinator.catalog.RollupRules;
+import io.froe.coordinator.catalog.TableOptionRules;
 import io.froe.coordinator.recovery.RecoveryManager;
 import io.froe.coordinator.store.CatalogLog;
 import io.froe.log.seal.LogSalvager;
@@ -160,7 +161,9 @@ public final class StoreCommands {
   private void markLostEdits(List<RangeDescriptor> ranges) {
     for (long tableId : ranges.stream().map(RangeDescriptor::getTableId).distinct().toList()) {
       TableDescriptor table = catalog.getTable(tableId).getDescriptor();
-      TableDescriptor marked = RollupRules.markLostSummaries(ReplicationRules.markLostEdits(table));
+      TableDescriptor marked =
+          TableOptionRules.markIndexIncomplete(
+              RollupRules.markLostSummaries(ReplicationRules.markLostEdits(table)));
       if (!marked.equals(table) && !table.getIsDeleted()) {
         log.appendRecord(CatalogRecord.newBuilder().setTableChanged(marked));
       }

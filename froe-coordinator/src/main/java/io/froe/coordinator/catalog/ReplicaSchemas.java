@@ -35,6 +35,7 @@ final class ReplicaSchemas {
             .setGranularity(primary.getGranularity())
             .setLastFamilyId(primary.getLastFamilyId())
             .setMetricsLayout(primary.getMetricsLayout())
+            .setIndexRepairVersion(primary.getIndexRepairVersion())
             .setMaxFutureMicros(primary.getMaxFutureMicros())
             .clearRowKeySchema()
             .clearFamilies();

@@ -20,6 +20,7 @@ import io.froe.protocol.Replication.State;
 import io.froe.protocol.ReplicationUpdate;
 import io.froe.protocol.TableCreated;
 import io.froe.protocol.TableDescriptor;
+import io.froe.protocol.metrics.MetricTables;
 import io.froe.protocol.replication.ReplicatedTables;
 import io.froe.protocol.replication.ReplicationStates;
 import io.froe.storage.row.GcPolicy;
@@ -165,7 +166,24 @@ public final class ReplicationRules {
         && (ReplicatedTables.isReplica(table) || ReplicatedTables.isReplica(next.build()))) {
       next.getRollupBuilder().setCheckpointVersion(next.getSchemaVersion());
     }
+    if (MetricTables.isMetricTable(table) && needsIndexRepair(table, next.build(), update)) {
+      next.setIndexRepairVersion(next.getSchemaVersion());
+    }
     return next.build();
+  }
+
+  /**
+   * The ranges of a replica follow independently, so it can have a sample without its postings.
+   * Only a planned switch gives it the whole index of its primary.
+   */
+  private static boolean needsIndexRepair(
+      TableDescriptor table, TableDescriptor next, ReplicationUpdate update) {
+    Promotion promotion = update.getPromotion();
+    return ReplicatedTables.isReplica(table)
+        && !ReplicatedTables.isReplica(next)
+        && (!promotion.hasDrainedPrimary()
+            || table.getIndexRepairVersion() != 0
+            || promotion.getDrainedPrimary().getIndexRepairVersion() != 0);
   }
 
   private TableDescriptor.Builder attachReplica(TableDescriptor table, ReplicaAttachment request) {

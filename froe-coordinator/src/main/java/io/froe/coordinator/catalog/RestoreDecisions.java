@@ -126,7 +126,9 @@ public final class RestoreDecisions {
     table.setPredecessorDeletionMicros(catalog.tableDeletions.findDeletionMicros(table.getName()));
     return TableRestored.newBuilder()
         .setSavedTableId(saved.getTable().getId())
-        .setTable(table.setId(catalog.nextTableId).clearChangeStream().clearReplication())
+        .setTable(
+            TableOptionRules.markIndexIncomplete(
+                table.setId(catalog.nextTableId).clearChangeStream().clearReplication().build()))
         .build();
   }
 }

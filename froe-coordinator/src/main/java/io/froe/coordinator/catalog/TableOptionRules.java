@@ -50,7 +50,23 @@ public final class TableOptionRules {
     } else if (request.getEndedIndexDropVersion() == table.getIndexDropVersion()) {
       table.clearIndexDropVersion();
     }
+    if (request.getRepairedTableId() == table.getId()
+        && request.getRepairedIndexVersion() == table.getIndexRepairVersion()) {
+      table.clearIndexRepairVersion();
+    }
     return table.build();
+  }
+
+  /**
+   * Makes the servers index all samples of {@code table} again, if it is a metrics table. That is
+   * necessary whenever its ranges may hold the writes up to different times.
+   */
+  public static TableDescriptor markIndexIncomplete(TableDescriptor table) {
+    if (!MetricTables.isMetricTable(table)) {
+      return table;
+    }
+    long version = table.getSchemaVersion() + 1;
+    return table.toBuilder().setSchemaVersion(version).setIndexRepairVersion(version).build();
   }
 
   /** Refuses {@code families} with which a sample could outlive its entries in the index. */

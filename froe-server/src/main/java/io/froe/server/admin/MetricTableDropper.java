@@ -10,6 +10,7 @@ import io.froe.protocol.TableDescriptor;
 import io.froe.protocol.TableOptionsUpdate;
 import io.froe.protocol.keys.RowKeys;
 import io.froe.protocol.metrics.MetricTables;
+import io.froe.protocol.replication.ReplicatedTables;
 import io.froe.runtime.Failures;
 import io.froe.server.api.bigtable.RowDropper;
 import io.grpc.Context;
@@ -50,6 +51,13 @@ final class MetricTableDropper implements RowDropper.Procedure {
     }
     if (!interval.getStartKey().isEmpty()) {
       return dropper.apply(interval);
+    }
+    if (!ReplicatedTables.acceptsWrites(table)) {
+      return CompletableFuture.failedFuture(
+          new FroeException(
+              Code.FAILED_PRECONDITION,
+              "table=%s has the replication state=%s, and only its primary accepts drops of rows"
+                  .formatted(table.getName(), table.getReplication().getState())));
     }
     return updateOptions(table, TableOptionsUpdate.newBuilder().setStartsIndexDrop(true))
         .thenCompose(

@@ -1,27 +1,39 @@
 package io.froe.testing.metrics;
 
 import static io.froe.testing.metrics.MetricsFixture.TABLE_NAME;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.bigtable.admin.v2.CreateBackupRequest;
+import com.google.bigtable.admin.v2.RestoreTableRequest;
+import com.google.bigtable.v2.MutateRowRequest;
+import com.google.bigtable.v2.Row;
+import com.google.rpc.Code;
 import io.froe.cli.replication.ReplicatedTable;
+import io.froe.client.status.FroeException;
+import io.froe.metrics.Selector;
 import io.froe.metrics.Series;
+import io.froe.protocol.AdminServiceGrpc;
 import io.froe.protocol.CreateReplicaRequest;
+import io.froe.protocol.TableDescriptor;
 import io.froe.protocol.metrics.MetricTables;
+import io.froe.simulation.Breakpoint;
 import io.froe.testing.simulation.SimulatedCluster;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
+/** The index of a metrics table whose ranges hold the writes up to different times. */
 @Tag("full")
 class MetricReplicationTest {
+  private static final int SERIES_COUNT = 50;
+
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/forced-switch-hides-series.md",
-      withExceptions = AssertionError.class)
   void findsEveryStoredSeriesAfterAForcedSwitch() throws IOException {
     try (MetricsFixture primary = new MetricsFixture(1)) {
       SimulatedCluster site = primary.cluster.createSecondSiteBuilder().startCluster();
@@ -41,23 +53,122 @@ class MetricReplicationTest {
             .getNetwork()
             .blockLink(laggingHost, primary.cluster.getProcess(name).getHost());
       }
-      long nowMicros = primary.simulation.getWallMicros();
-      primary.writePoints(
-          IntStream.range(0, 50)
-              .mapToObj(index -> new Point(Map.of(Series.NAME_LABEL, "m" + index), nowMicros, 0))
-              .toList());
+      writeSeries(primary);
       primary.simulation.runFor(Duration.ofSeconds(2));
       primary.cluster.getNetwork().setSiteLinkOpen(false);
       table.promoteReplica(/* isForced= */ true);
+      int storedCount = countSampleRows(replica);
+      assertThat(countFoundSeries(replica)).isEqualTo(storedCount);
+
       primary.simulation.runFor(Duration.ofSeconds(30));
 
-      int foundCount = 0;
-      for (int index = 0; index < 50; index++) {
-        foundCount += replica.readSeries(Series.NAME_LABEL, "m" + index).size();
-      }
-      assertThat(replica.readAllRows())
-          .filteredOn(row -> !row.getKey().startsWith(MetricTables.INDEX_KEY_PREFIX))
-          .hasSize(foundCount);
+      assertThat(getTable(replica).getIndexRepairVersion()).isZero();
+      assertThat(countFoundSeries(replica)).isEqualTo(storedCount);
     }
+  }
+
+  @Test
+  void repairsTheIndexOfARestoredBackupThroughACrash() throws IOException {
+    try (MetricsFixture fixture = new MetricsFixture(1)) {
+      fixture.createTable(Duration.ofDays(10));
+      writeSeries(fixture);
+      List<Row> expectedRows = fixture.readAllRows();
+      // As if the ranges of the index had been saved before the write.
+      for (Row row : expectedRows) {
+        if (row.getKey().startsWith(MetricTables.INDEX_KEY_PREFIX)) {
+          MutateRowRequest.Builder delete =
+              MutateRowRequest.newBuilder().setTableName(TABLE_NAME).setRowKey(row.getKey());
+          delete.addMutationsBuilder().getDeleteFromRowBuilder();
+          fixture.simulation.await(fixture.cluster.getClient().mutateRow(delete.build()));
+        }
+      }
+      Breakpoint repair = fixture.simulation.addBreakpoint("metrics.index-repaired");
+      replaceTableByItsBackup(fixture);
+      assertThat(countFoundSeries(fixture)).isEqualTo(SERIES_COUNT);
+      Selector all = new Selector(List.of(), 0, Long.MAX_VALUE);
+      assertThat(fixture.<List<String>>runRead("server-0", reader -> reader.listLabelNames(all)))
+          .containsExactly(Series.NAME_LABEL, "host");
+
+      fixture.cluster.runUntil(repair::isReached);
+      repair.getProcess().crash();
+      fixture.cluster.startStoppedNodes();
+      fixture.simulation.runFor(Duration.ofSeconds(30));
+
+      assertThat(getTable(fixture).getIndexRepairVersion()).isZero();
+      assertThat(fixture.readAllRows()).isEqualTo(expectedRows);
+      assertThat(fixture.readSeries("host", "h#1")).hasSize(SERIES_COUNT / 2);
+    }
+  }
+
+  @Test
+  void refusesToDropAllRowsOfAReplica() throws IOException {
+    try (MetricsFixture primary = new MetricsFixture(1)) {
+      SimulatedCluster site = primary.cluster.createSecondSiteBuilder().startCluster();
+      primary.createTable(Duration.ofDays(10));
+      new ReplicatedTable(site.getClientProcess(), site.getClient(), TABLE_NAME)
+          .createReplica(
+              CreateReplicaRequest.newBuilder()
+                  .addAllSourceEndpoints(primary.cluster.getServerEndpoints()));
+      primary.simulation.runFor(Duration.ofSeconds(10));
+
+      assertThatThrownBy(
+              () -> primary.simulation.await(new MetricsFixture(site).startDropOfAllRows()))
+          .isInstanceOfSatisfying(
+              FroeException.class,
+              e -> assertThat(e.getCode()).isEqualTo(Code.FAILED_PRECONDITION));
+    }
+  }
+
+  private static void replaceTableByItsBackup(MetricsFixture fixture) throws IOException {
+    String parent = MetricsFixture.INSTANCE_NAME + "/clusters/c";
+    CreateBackupRequest.Builder backup =
+        CreateBackupRequest.newBuilder().setParent(parent).setBackupId("daily");
+    backup
+        .getBackupBuilder()
+        .setSourceTable(TABLE_NAME)
+        .getExpireTimeBuilder()
+        .setSeconds(fixture.simulation.getWallMicros() / 1_000_000 + 86_400);
+    fixture.cluster.getAdmin().call(AdminServiceGrpc.getCreateBackupMethod(), backup.build());
+    fixture.simulation.runFor(Duration.ofSeconds(10));
+    fixture.simulation.await(fixture.cluster.getClient().deleteTable(TABLE_NAME));
+    fixture
+        .cluster
+        .getAdmin()
+        .call(
+            AdminServiceGrpc.getRestoreTableMethod(),
+            RestoreTableRequest.newBuilder()
+                .setParent(MetricsFixture.INSTANCE_NAME)
+                .setTableId(MetricsFixture.TABLE_ID)
+                .setBackup(parent + "/backups/daily")
+                .build());
+  }
+
+  private static void writeSeries(MetricsFixture fixture) throws IOException {
+    long nowMicros = fixture.simulation.getWallMicros();
+    fixture.writePoints(
+        IntStream.range(0, SERIES_COUNT)
+            .mapToObj(index -> Map.of(Series.NAME_LABEL, "m" + index, "host", "h#" + index % 2))
+            .map(labels -> new Point(labels, nowMicros, 0))
+            .toList());
+  }
+
+  private static int countFoundSeries(MetricsFixture fixture) throws IOException {
+    int foundCount = 0;
+    for (int index = 0; index < SERIES_COUNT; index++) {
+      foundCount += fixture.readSeries(Series.NAME_LABEL, "m" + index).size();
+    }
+    return foundCount;
+  }
+
+  private static int countSampleRows(MetricsFixture fixture) throws IOException {
+    return (int)
+        fixture.readAllRows().stream()
+            .filter(row -> !row.getKey().startsWith(MetricTables.INDEX_KEY_PREFIX))
+            .count();
+  }
+
+  private static TableDescriptor getTable(MetricsFixture fixture) {
+    return requireNonNull(fixture.cluster.getClient().getRoutingTable().findTable(TABLE_NAME))
+        .getTable();
   }
 }
