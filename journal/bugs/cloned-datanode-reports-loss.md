@@ -12,4 +12,16 @@
 
 **Cost.** The property `originalId` in `froe-disk-counter`, and the attribute `user.address-1`. A node that is rolled back and changes its address at the same start counts as silent for its former replicas.
 
-**Limit.** A clone at the last address of its stopped source cannot be told from a rollback of the source, and reports the loss as an empty replacement does.
+## A clone at its source's last address
+
+**Symptom.** A clone at the last address of its stopped source passed for a rollback of the source, and reported its intact replicas as lost.
+
+**Fix.** The disk counter also has a `DiskFingerprint`: a hash of the directory's real path, the machine ID, the firmware's UUID, the MAC address of the node's interface, and the serial numbers of the block devices. None is stored on the disk. Another fingerprint counts as a move, so that node reports a loss only for its new identity. The change only removes reports of a loss, so the models are unchanged.
+
+**Rejected.** Never reporting a loss after a rollback: every power loss with one old image would then need an operator. The directory's inode number: a restore in place changes it, and a copy of the device keeps it.
+
+**Test.** `DataNodeChangesIT.cloneReportsNoLossAtTheLastAddressOfItsSource`, and `DiskFingerprintTest` on a mock of `/sys`. No test has real devices.
+
+**Cost.** The attribute `user.fingerprint-1`, which earlier releases ignore. Reasoned: an old image on a new volume, host or container counts as silent for its former replicas, so a seal after a power loss waits for `admin declare-lost`.
+
+**Limit.** A copy that replaces its source at the same path of the same host and device is a rollback by definition. So is one on the same host whose device exposes no serial number.

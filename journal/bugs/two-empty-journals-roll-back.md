@@ -20,7 +20,19 @@
 
 **Cost.** Reasoned: the active NameNode makes up to one more fsync for each batch of edits, and a batch waits for the faster of that and the slowest JournalNode, at most for 200 ms. Two empty JournalNodes wait for both NameNodes, and for the operator if one of those has lost its disk too. New are the file `froe-last-commit-1`, the call `reportCommit`, and the last segment in a JournalNode's status. Earlier releases ignore all three, so they need no cluster version.
 
+## Old images on a majority
+
+**Symptom.** After a power loss, the JournalNodes voted before any NameNode had reported. A NameNode without the later record could then become active on the old journal, although its peer was starting too.
+
+**Attempt, kept.** The first JournalNode that votes after a power loss waits for one NameNode's report, and then up to 5 s for the others. It only delays a vote, so model J is unchanged. A NameNode also polls each JournalNode on its own thread: beside a silent one, a standby had recorded only every 4 s.
+
+**Why no timeout is enough.** Old images on a majority, a lagging rest and a NameNode without the later record are byte for byte the disks of an earlier power loss. If the other NameNode is absent, that state must serve, because one absent host is tolerated. A wait without a limit would stop the cluster in a tolerated fault, to detect one that is not.
+
+**Test.** `JournalRepairerTest.awaitsTheRecordOfTheLaterNameNodeAfterAPowerLoss`. `refusesOldImagesWhoseLastCommitOnlyAnAbsentNameNodeRecords` is expected to fail, on the input for which `votesWithoutAnAbsentNameNodeAfterTheTimeout` requires a vote.
+
+**Cost.** Reasoned: after a power loss, up to 1 s more, or 6 s while a NameNode is absent. Before finalization there is no wait, because earlier NameNodes send no report.
+
 **Limit.** Both cases exceed the fault model, which allows one old image or an empty minority.
 
-- Old images on a majority, beside a lagging rest, go unnoticed if the NameNode that becomes active has no later record: it was down too, or the lag began within the last second.
+- Old images on a majority, beside a lagging rest, go unnoticed if the NameNode that becomes active has no later record: it was down too, or the lag began within the last second. The other NameNode must also be absent or over 5 s late, or a JournalNode must have kept its note.
 - An edit that a JournalNode lacks while the active NameNode's disk is stalled is recorded only by the standby, up to a second later.

@@ -174,7 +174,7 @@ public final class HdfsDaemons {
       ReportingJournalManager.installListener(configuration, note);
       CommitBarrier barrier =
           new CommitBarrier(
-              new CommitRecord(directory),
+              new CommitRecord(directory, directories),
               journalNodes.size(),
               Executors.newSingleThreadExecutor(
                   new ThreadFactoryBuilder()
@@ -184,7 +184,7 @@ public final class HdfsDaemons {
               CommitBarrier.STORE_TIMEOUT);
       ReportingJournalManager.installBarrier(barrier);
       WriterReporter reporter =
-          new WriterReporter(note, barrier, index, nameNodes.size(), journalClients);
+          new WriterReporter(note, barrier, directories, index, nameNodes.size(), journalClients);
       reporter.startReporting();
       reporter.awaitCompleteJournal();
       while (!directories.isFormatted()) {
@@ -332,7 +332,10 @@ public final class HdfsDaemons {
             blockDirectories.paths());
     declarationGuard.setAsideDeclaredDisks();
     DiskRollbackGuard.protectDirectories(
-        settings, blockDirectories.paths(), DataDirectories.resolveAddress(configuration));
+        settings,
+        blockDirectories.paths(),
+        DataDirectories.resolveAddress(configuration),
+        DataDirectories.resolveHost(configuration));
     new MetadataSyncer(blockDirectories.paths()).startSyncing();
     DataNodeVersions.stateVersions();
     DataNode dataNode = DataNode.instantiateDataNode(new String[0], configuration);

@@ -122,7 +122,14 @@ public final class ClosedReplicaScanner {
   }
 
   void verifyDueReplicas() {
-    for (ReplicaInfo replica : listDueReplicas()) {
+    List<ReplicaInfo> replicas;
+    try {
+      replicas = listDueReplicas();
+    } catch (RuntimeException e) {
+      logger.warn("Cannot list the closed replicas; the next round retries", e);
+      return;
+    }
+    for (ReplicaInfo replica : replicas) {
       try {
         if (!verifyReplica(replica)) {
           logger.warn("The replica in file={} is corrupt", replica.getBlockURI().getPath());
@@ -132,6 +139,8 @@ public final class ClosedReplicaScanner {
         if (dataset.isCurrent(replica)) {
           logger.warn("Cannot verify block={}: {}", replica.getBlockName(), e.toString());
         }
+      } catch (RuntimeException e) {
+        logger.warn("Cannot verify block={}", replica.getBlockName(), e);
       }
     }
   }

@@ -75,11 +75,17 @@ public record DataDirectories(List<Path> paths, boolean hasFailedVolume) {
 
   /** Returns the DataNode's IP address and IPC port, as a file name. */
   public static String resolveAddress(Configuration configuration) throws IOException {
-    InetSocketAddress address =
-        NetUtils.createSocketAddr(configuration.get(DFS_DATANODE_IPC_ADDRESS_KEY));
-    return InetAddress.getByName(address.getHostString()).getHostAddress()
+    return resolveHost(configuration).getHostAddress()
         + "_"
-        + address.getPort();
+        + getIpcAddress(configuration).getPort();
+  }
+
+  public static InetAddress resolveHost(Configuration configuration) throws IOException {
+    return InetAddress.getByName(getIpcAddress(configuration).getHostString());
+  }
+
+  private static InetSocketAddress getIpcAddress(Configuration configuration) {
+    return NetUtils.createSocketAddr(configuration.get(DFS_DATANODE_IPC_ADDRESS_KEY));
   }
 
   /**

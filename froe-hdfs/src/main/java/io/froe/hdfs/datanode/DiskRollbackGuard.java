@@ -11,6 +11,7 @@ import io.froe.hdfs.client.HdfsSettings;
 import io.froe.runtime.Settings;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -62,6 +63,9 @@ public final class DiskRollbackGuard {
   /** The address from which the counter was last published. */
   private static final String ADDRESS_ATTRIBUTE = "user.address-1";
 
+  /** The {@link DiskFingerprint} with which the counter was last published. */
+  private static final String FINGERPRINT_ATTRIBUTE = "user.fingerprint-1";
+
   /** The id that the disk took in the repair of a rollback, which an older image does not show. */
   private static final String SUCCESSOR_ATTRIBUTE = "user.successor-1";
 
@@ -75,12 +79,15 @@ public final class DiskRollbackGuard {
   private final DFSClient client;
   private final DataNodeDisk disk;
   private final byte[] address;
+  private final byte[] fingerprint;
   private boolean isFailing;
   private boolean isAddressPublished;
   private boolean isMovePublished;
   private boolean isSuccessionPublished;
 
-  private DiskRollbackGuard(DFSClient client, DataNodeDisk disk, String address) {
+  private DiskRollbackGuard(DFSClient client, DataNodeDisk disk, String address, InetAddress host)
+      throws IOException {
+    fingerprint = DiskFingerprint.computeFingerprint(Path.of("/"), disk.getDirectory(), host);
     this.client = client;
     this.address = address.getBytes(UTF_8);
     this.disk = disk;
@@ -92,14 +99,18 @@ public final class DiskRollbackGuard {
    * DataNode must start afterwards.
    */
   public static void protectDirectories(
-      Settings settings, List<Path> dataDirectories, String address) throws IOException {
+      Settings settings, List<Path> dataDirectories, String address, InetAddress host)
+      throws IOException {
     Configuration configuration = HdfsDefaults.createClientConfiguration(settings);
     DFSClient client = new DFSClient(FileSystem.getDefaultUri(configuration), configuration);
     List<DiskRollbackGuard> guards = new ArrayList<>();
     for (Path directory : dataDirectories) {
       guards.add(
           new DiskRollbackGuard(
-              client, DataNodeDisk.openDirectory(Files.createDirectories(directory)), address));
+              client,
+              DataNodeDisk.openDirectory(Files.createDirectories(directory)),
+              address,
+              host));
     }
     for (DiskRollbackGuard guard : guards) {
       guard.repairIfRolledBack(guards);
@@ -118,8 +129,10 @@ public final class DiskRollbackGuard {
   /** The counter is corrected last, so a crash in between repeats the repair. */
   private void repairIfRolledBack(List<DiskRollbackGuard> allGuards) throws IOException {
     Map<String, byte[]> attributes = readAttributes(disk.getId());
+    // Another fingerprint is a move, also at the same address: the source may still exist.
     if (!disk.hasSeveralAddresses()
-        && readAttributes(disk.getOriginalId()).containsKey(MOVED_ATTRIBUTE)) {
+        && (!hasOwnFingerprint(attributes)
+            || readAttributes(disk.getOriginalId()).containsKey(MOVED_ATTRIBUTE))) {
       disk.addUnknownAddress();
     }
     byte[] value = attributes.get(COUNTER_ATTRIBUTE);
@@ -135,13 +148,15 @@ public final class DiskRollbackGuard {
         publishedCounter);
     disk.quarantineOpenReplicas();
     String dataNodeUuid = UUID.randomUUID().toString();
-    // At another address this may be a clone, whose source still has the replicas.
-    boolean isAtLastAddress =
-        Arrays.equals(attributes.getOrDefault(ADDRESS_ATTRIBUTE, address), address);
+    // At another address, or on another disk, this may be a clone whose source has the replicas.
+    boolean isInPlace =
+        Arrays.equals(attributes.getOrDefault(ADDRESS_ATTRIBUTE, address), address)
+            && allGuards.stream()
+                .allMatch(guard -> guard.hasOwnFingerprint(readAttributes(guard.disk.getId())));
     for (DiskRollbackGuard guard : allGuards) {
-      guard.disk.replaceIdentity(dataNodeUuid, isAtLastAddress);
+      guard.disk.replaceIdentity(dataNodeUuid, isInPlace);
     }
-    Optional<String> predecessorId = isAtLastAddress ? Optional.of(disk.getId()) : Optional.empty();
+    Optional<String> predecessorId = isInPlace ? Optional.of(disk.getId()) : Optional.empty();
     // An image that was restored before is also an old image of each identity since then.
     while ((value = attributes.get(SUCCESSOR_ATTRIBUTE)) != null) {
       String successorId = new String(value, UTF_8);
@@ -164,10 +179,17 @@ public final class DiskRollbackGuard {
     }
   }
 
+  /** Earlier releases publish no fingerprint. */
+  private boolean hasOwnFingerprint(Map<String, byte[]> attributes) {
+    return Arrays.equals(attributes.getOrDefault(FINGERPRINT_ATTRIBUTE, fingerprint), fingerprint);
+  }
+
   private Optional<String> findIdentityAtOwnAddress(Map<String, byte[]> attributes) {
     String identity = new String(attributes.getOrDefault(IDENTITY_ATTRIBUTE, new byte[0]), UTF_8);
     Matcher matcher = IDENTITY_PATTERN.matcher(identity);
-    return matcher.matches() && matcher.group(2).equals(new String(address, UTF_8))
+    return matcher.matches()
+            && matcher.group(2).equals(new String(address, UTF_8))
+            && hasOwnFingerprint(attributes)
         ? Optional.of(matcher.group(1))
         : Optional.empty();
   }
@@ -209,6 +231,7 @@ public final class DiskRollbackGuard {
       }
       if (!isAddressPublished) {
         setAttribute(disk.getId(), ADDRESS_ATTRIBUTE, address);
+        setAttribute(disk.getId(), FINGERPRINT_ATTRIBUTE, fingerprint);
         isAddressPublished = true;
       }
       if (!isSuccessionPublished) {

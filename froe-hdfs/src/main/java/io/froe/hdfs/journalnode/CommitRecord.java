@@ -3,11 +3,16 @@ package io.froe.hdfs.journalnode;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.froe.hdfs.namenode.NameDirectories;
 import io.froe.protocol.JournalSegment;
 import io.froe.protocol.JournalState;
+import io.froe.protocol.StoredCommit;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -20,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The last edit that a NameNode knows to be committed, on the NameNode's own disk. A journal that
- * ends before it has lost edits. Thread-safe; only {@link #storeRecord} blocks.
+ * ends before it has lost edits. Thread-safe; {@link #addCommit} never blocks.
  */
 public final class CommitRecord {
   private static final Logger logger = LoggerFactory.getLogger(CommitRecord.class);
@@ -29,19 +34,38 @@ public final class CommitRecord {
   private static final String FILE_NAME = "froe-last-commit-1";
 
   private final Path directory;
+  private final NameDirectories namespace;
   private final Object fileLock = new Object();
   private JournalSegment lastCommit = JournalSegment.getDefaultInstance();
   private JournalSegment storedCommit = JournalSegment.getDefaultInstance();
+  private volatile String clusterId = "";
 
-  public CommitRecord(Path nodeDirectory) throws IOException {
+  /** Ignores a stored record that is damaged, or of another cluster than {@code namespace}. */
+  public CommitRecord(Path nodeDirectory, NameDirectories namespace) throws IOException {
     directory = nodeDirectory;
+    this.namespace = namespace;
     if (Files.exists(getFile())) {
-      try (InputStream input = Files.newInputStream(getFile())) {
-        Optional.ofNullable(JournalSegment.parseDelimitedFrom(input)).ifPresent(this::addCommit);
-      } catch (InvalidProtocolBufferException e) {
-        logger.warn("Ignoring the damaged file={}: {}", getFile(), e.toString());
+      Optional<StoredCommit> stored = decodeRecord(Files.readAllBytes(getFile()));
+      if (stored.isEmpty()) {
+        logger.warn("Ignoring the damaged file={}", getFile());
+      } else if (JournalStates.isOtherCluster(stored.get().getClusterId(), getClusterId())) {
+        logger.warn(
+            "Ignoring file={}, which has clusterId={}, expected {}",
+            getFile(),
+            stored.get().getClusterId(),
+            getClusterId());
+      } else {
+        addCommit(stored.get().getLastCommit());
       }
     }
+  }
+
+  /** Returns an empty ID until the NameNode is formatted. Reads the disk until then. */
+  String getClusterId() {
+    if (clusterId.isEmpty()) {
+      clusterId = namespace.readClusterId();
+    }
+    return clusterId;
   }
 
   /** Deletes the record of a NameNode whose namespace no longer continues that journal. */
@@ -63,7 +87,11 @@ public final class CommitRecord {
 
   /** Raises it to the last edit that a majority of all JournalNodes has from the same writer. */
   void addMajorityCommit(List<JournalState> statuses) {
-    List<JournalSegment> segments = statuses.stream().map(JournalStates::getLastSegment).toList();
+    List<JournalSegment> segments =
+        statuses.stream()
+            .filter(status -> !JournalStates.isOtherCluster(status.getClusterId(), getClusterId()))
+            .map(JournalStates::getLastSegment)
+            .toList();
     for (JournalSegment segment : segments) {
       long holderCount =
           segments.stream()
@@ -73,7 +101,7 @@ public final class CommitRecord {
                           && other.getEpoch() == segment.getEpoch()
                           && other.getLastTransactionId() >= segment.getLastTransactionId())
               .count();
-      if (2 * holderCount > segments.size()) {
+      if (2 * holderCount > statuses.size()) {
         addCommit(segment);
       }
     }
@@ -87,7 +115,13 @@ public final class CommitRecord {
         return;
       }
       try (FileChannel channel = FileChannel.open(getFile(), CREATE, WRITE)) {
-        commit.writeDelimitedTo(Channels.newOutputStream(channel));
+        Channels.newOutputStream(channel)
+            .write(
+                encodeRecord(
+                    StoredCommit.newBuilder()
+                        .setLastCommit(commit)
+                        .setClusterId(getClusterId())
+                        .build()));
         channel.force(/* metaData= */ false);
       }
       if (storedCommit.getLastTransactionId() == 0) {
@@ -108,6 +142,25 @@ public final class CommitRecord {
     return ("the JournalNodes have lost edits: they end at transactionId=%d, but file=%s records"
             + " committedTransactionId=%d. Start them on their current disks; see docs/runbook.md")
         .formatted(lastTransactionId, getFile(), getLastCommit().getLastTransactionId());
+  }
+
+  private static byte[] encodeRecord(StoredCommit record) throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    record.writeDelimitedTo(output);
+    output.write(Hashing.crc32c().hashBytes(output.toByteArray()).asBytes());
+    return output.toByteArray();
+  }
+
+  /** The end of a longer, earlier record can follow the checksum. */
+  private static Optional<StoredCommit> decodeRecord(byte[] bytes) throws IOException {
+    try {
+      StoredCommit record = StoredCommit.parseDelimitedFrom(new ByteArrayInputStream(bytes));
+      return record != null && Bytes.indexOf(bytes, encodeRecord(record)) == 0
+          ? Optional.of(record)
+          : Optional.empty();
+    } catch (InvalidProtocolBufferException | IllegalArgumentException e) {
+      return Optional.empty();
+    }
   }
 
   private Path getFile() {

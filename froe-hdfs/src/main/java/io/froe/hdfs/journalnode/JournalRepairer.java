@@ -40,23 +40,29 @@ import org.jspecify.annotations.Nullable;
 final class JournalRepairer {
   private static final int MAX_OLD_DISK_COUNT = 1;
 
+  /** The wait for the other NameNodes' commit reports, from the first one. */
+  static final Duration REPORT_TIMEOUT = Duration.ofSeconds(5);
+
   private record Replica(JournalSource source, JournalSegment segment) {}
 
   private final JournalDirectory directory;
   private final DeclarationFile declarationFile;
   private final List<? extends JournalSource> members;
   private final boolean trustsMajority;
+  private final boolean awaitsNameNodes;
   private final Duration writeTimeout;
   private final Stopwatch uptime;
   private final Map<Integer, WriterReport> reportsByNameNodeIndex = new ConcurrentHashMap<>();
   private final Map<Integer, CommitReport> commitsByNameNodeIndex = new ConcurrentHashMap<>();
   private @Nullable JournalState initialState;
+  private @Nullable Duration firstReportUptime;
 
   /**
    * Creates a repairer at the start of the process.
    *
    * @param members all JournalNodes, including this one
    * @param trustsMajority whether the answers of any majority suffice, which can lose edits
+   * @param awaitsNameNodes whether each NameNode's release sends commit reports
    * @param writeTimeout the time for which a NameNode collects the acknowledgments of an edit
    */
   JournalRepairer(
@@ -64,12 +70,14 @@ final class JournalRepairer {
       DeclarationFile declarationFile,
       List<? extends JournalSource> members,
       boolean trustsMajority,
+      boolean awaitsNameNodes,
       Duration writeTimeout,
       Ticker ticker) {
     this.directory = directory;
     this.declarationFile = declarationFile;
     this.members = members;
     this.trustsMajority = trustsMajority;
+    this.awaitsNameNodes = awaitsNameNodes;
     this.writeTimeout = writeTimeout;
     uptime = Stopwatch.createStarted(ticker);
   }
@@ -87,7 +95,7 @@ final class JournalRepairer {
   /** Returns if the JournalNode may vote. An exception gives the reason for another attempt. */
   void repairJournal() throws IOException {
     List<WriterReport> reports = List.copyOf(reportsByNameNodeIndex.values());
-    List<CommitReport> commits = List.copyOf(commitsByNameNodeIndex.values());
+    List<CommitReport> commits = new ArrayList<>(commitsByNameNodeIndex.values());
     declarationFile.setAsideDeclaredJournal();
     List<JournalDeclaration> declarations = declarationFile.listDeclarations();
     Map<JournalSource, JournalState> states = fetchStates(reports, declarations);
@@ -97,6 +105,7 @@ final class JournalRepairer {
       return;
     }
     states.values().removeIf(state -> !state.getClusterId().equals(clusterId));
+    commits.removeIf(report -> JournalStates.isOtherCluster(report.getClusterId(), clusterId));
     Map.Entry<JournalSource, JournalState> newest =
         Collections.max(
             states.entrySet(), Map.Entry.comparingByValue(JournalStates.RECOVERY_ORDER));
@@ -105,8 +114,10 @@ final class JournalRepairer {
     boolean isMajorityLost = states.size() < getMajority();
     if (isMajorityLost && !reliesOnReports && !trustsMajority) {
       checkAllCommitsKnown(states.keySet(), newest.getValue(), commits);
+      checkNoGapAfterCheckpoint(states.values(), newest.getValue(), commits);
     }
     if (!reliesOnReports) {
+      checkReportsAwaited(states.values(), commits);
       checkNoEditInTransit(states.values(), newest.getValue());
     }
 
@@ -226,6 +237,56 @@ final class JournalRepairer {
     }
   }
 
+  /** A JournalNode that rejoins skips the segments that it has missed, and fetches them later. */
+  private static void checkNoGapAfterCheckpoint(
+      Collection<JournalState> states, JournalState newest, List<CommitReport> commits)
+      throws IOException {
+    long checkpointId =
+        commits.stream().mapToLong(CommitReport::getCheckpointTransactionId).max().orElse(0);
+    long lastId =
+        Math.max(checkpointId, JournalStates.getLastSegment(newest).getLastTransactionId());
+    RangeSet<Long> missingIds =
+        findMissingIds(states, Range.closedOpen(checkpointId + 1, lastId + 1));
+    if (!missingIds.isEmpty()) {
+      throw new IOException(
+          "the JournalNodes have lost edits: none has transactionIds=%s, which follow checkpointTransactionId=%d. Start them on their current disks"
+              .formatted(missingIds, checkpointId));
+    }
+  }
+
+  /**
+   * Only the record of the last active NameNode may reveal old images on a majority. So the first
+   * JournalNode that votes after a power loss gives every NameNode time to report.
+   */
+  private void checkReportsAwaited(Collection<JournalState> states, List<CommitReport> commits)
+      throws IOException {
+    if (!awaitsNameNodes || states.stream().anyMatch(JournalState::getIsVoting)) {
+      return;
+    }
+    if (commits.isEmpty()) {
+      throw new IOException("waiting for the commit report of a NameNode");
+    }
+    if (firstReportUptime == null) {
+      firstReportUptime = uptime.elapsed();
+    }
+    if (commits.size() < commits.get(0).getNamenodeCount()
+        && uptime.elapsed().minus(firstReportUptime).compareTo(REPORT_TIMEOUT) < 0) {
+      throw new IOException(
+          "waiting for the commit report of every NameNode, at most for timeout=" + REPORT_TIMEOUT);
+    }
+  }
+
+  private static RangeSet<Long> findMissingIds(
+      Collection<JournalState> states, Range<Long> transactionIds) {
+    RangeSet<Long> missingIds = TreeRangeSet.create(List.of(transactionIds));
+    states.stream()
+        .flatMap(state -> state.getSegmentsList().stream())
+        .forEach(
+            segment ->
+                missingIds.remove(getTransactionIds(segment).canonical(DiscreteDomain.longs())));
+    return missingIds;
+  }
+
   private int getMajority() {
     return members.size() / 2 + 1;
   }
@@ -237,16 +298,10 @@ final class JournalRepairer {
     if (reports.isEmpty() || newest.getSegmentsCount() == 0) {
       return false;
     }
-    RangeSet<Long> missingIds = TreeRangeSet.create();
-    missingIds.add(
+    Range<Long> transactionIds =
         getTransactionIds(newest.getSegments(0))
-            .span(getTransactionIds(JournalStates.getLastSegment(newest))));
-    states.stream()
-        .flatMap(state -> state.getSegmentsList().stream())
-        .forEach(
-            segment ->
-                missingIds.remove(getTransactionIds(segment).canonical(DiscreteDomain.longs())));
-    return missingIds.isEmpty()
+            .span(getTransactionIds(JournalStates.getLastSegment(newest)));
+    return findMissingIds(states, transactionIds).isEmpty()
         && states.stream()
             .map(JournalState::getClusterId)
             .allMatch(id -> id.isEmpty() || id.equals(newest.getClusterId()))

@@ -89,6 +89,7 @@ public final class JournalServer {
             members,
             // Delete in the next release.
             trustsMajority && !version.isFinalized(),
+            /* awaitsNameNodes= */ version.isFinalized(),
             AcknowledgmentLimit.MAX,
             Ticker.systemTicker());
   }
@@ -235,9 +236,11 @@ public final class JournalServer {
   }
 
   private JournalState getStatus() {
+    Journal openJournal = journal;
     return JournalState.newBuilder()
         .setProcessId(processId)
-        .setIsVoting(journal != null)
+        .setIsVoting(openJournal != null)
+        .setClusterId(openJournal == null ? "" : GatedJournalNode.getClusterId(openJournal))
         .setPromisedEpoch(note.getPromisedEpoch())
         .addSegments(note.getLastSegment())
         .addAllDeclarations(declarationFile.listDeclarations())

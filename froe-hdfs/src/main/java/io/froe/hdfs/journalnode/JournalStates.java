@@ -35,6 +35,11 @@ final class JournalStates {
     return !isAhead(JournalState.newBuilder().addSegments(segment).build(), state);
   }
 
+  /** An empty ID is unknown, and may be that of any cluster. */
+  static boolean isOtherCluster(String clusterId, String otherId) {
+    return !clusterId.isEmpty() && !otherId.isEmpty() && !clusterId.equals(otherId);
+  }
+
   static boolean isAhead(JournalState state, JournalState other) {
     return RECOVERY_ORDER.compare(state, other) > 0;
   }

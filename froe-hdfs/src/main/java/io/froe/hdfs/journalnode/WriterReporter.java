@@ -2,6 +2,7 @@ package io.froe.hdfs.journalnode;
 
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.froe.hdfs.namenode.NameDirectories;
 import io.froe.protocol.CommitReport;
 import io.froe.protocol.JournalSegment;
 import io.froe.protocol.JournalState;
@@ -11,8 +12,10 @@ import io.froe.runtime.process.DaemonThreads;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,6 +26,7 @@ import org.slf4j.LoggerFactory;
 public record WriterReporter(
     WriterNote note,
     CommitBarrier barrier,
+    NameDirectories namespace,
     int nameNodeIndex,
     int nameNodeCount,
     List<JournalNodeClient> journalNodes) {
@@ -72,24 +76,38 @@ public record WriterReporter(
                 .formatted(votingCount, journalNodes));
   }
 
+  /** Each JournalNode has its own thread, so that a silent one delays no record and no report. */
   public void startReporting() {
-    DaemonThreads.startThread(
-        "froe-writer-report",
-        () -> {
-          boolean isRestored = false;
-          while (true) {
-            try {
-              isRestored = isRestored || restoreAbsentNote();
-            } catch (IOException e) {
-              logger.debug("Cannot restore the note of the sent edits", e);
+    DaemonThreads.startThread("froe-writer-note", this::awaitRestoredNote);
+    List<JournalState> statuses =
+        new CopyOnWriteArrayList<>(
+            Collections.nCopies(journalNodes.size(), JournalState.getDefaultInstance()));
+    for (int index = 0; index < journalNodes.size(); index++) {
+      int nodeIndex = index;
+      DaemonThreads.startThread(
+          "froe-writer-report",
+          () -> {
+            while (true) {
+              statuses.set(nodeIndex, sendReport(journalNodes.get(nodeIndex)));
+              barrier.getRecord().addMajorityCommit(List.copyOf(statuses));
+              barrier.requestStore();
+              Uninterruptibles.sleepUninterruptibly(INTERVAL);
             }
-            barrier
-                .getRecord()
-                .addMajorityCommit(journalNodes.stream().map(this::sendReport).toList());
-            barrier.requestStore();
-            Uninterruptibles.sleepUninterruptibly(INTERVAL);
-          }
-        });
+          });
+    }
+  }
+
+  private void awaitRestoredNote() {
+    while (true) {
+      try {
+        if (restoreAbsentNote()) {
+          return;
+        }
+      } catch (IOException e) {
+        logger.debug("Cannot restore the note of the sent edits", e);
+      }
+      Uninterruptibles.sleepUninterruptibly(INTERVAL);
+    }
   }
 
   /** Returns false if the note is absent and no majority votes. */
@@ -135,6 +153,8 @@ public record WriterReporter(
               .setNamenodeIndex(nameNodeIndex)
               .setNamenodeCount(nameNodeCount)
               .setLastCommit(barrier.getRecord().getLastCommit())
+              .setClusterId(barrier.getRecord().getClusterId())
+              .setCheckpointTransactionId(namespace.findCheckpointTransactionId())
               .build());
     } catch (IOException e) {
       logger.debug("Cannot report to journalNode={}", node, e);

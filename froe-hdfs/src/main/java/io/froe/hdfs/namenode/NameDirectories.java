@@ -7,12 +7,14 @@ import com.google.common.io.MoreFiles;
 import io.froe.hdfs.client.HdfsSettings;
 import io.froe.runtime.process.DirectoryLocks;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Properties;
 import java.util.stream.Stream;
 import org.apache.hadoop.hdfs.util.MD5FileUtils;
 import org.apache.hadoop.io.MD5Hash;
@@ -20,8 +22,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The storage directories of a stopped NameNode. A power loss can leave the newest image
- * incomplete, and the NameNode tries no older one. Damaged files are renamed, never deleted.
+ * The storage directories of a NameNode, which only a stopped one changes through this. A power
+ * loss can leave the newest image incomplete, and the NameNode tries no older one. Damaged files
+ * are renamed, never deleted.
  */
 public record NameDirectories(List<Path> roots) {
   private static final Logger logger = LoggerFactory.getLogger(NameDirectories.class);
@@ -30,6 +33,36 @@ public record NameDirectories(List<Path> roots) {
 
   public boolean isFormatted() {
     return roots.stream().anyMatch(root -> Files.exists(root.resolve("current/VERSION")));
+  }
+
+  /** Returns an empty ID if no directory is formatted and readable. */
+  public String readClusterId() {
+    for (Path root : roots) {
+      try (InputStream input = Files.newInputStream(root.resolve("current/VERSION"))) {
+        Properties version = new Properties();
+        version.load(input);
+        return version.getProperty("clusterID", "");
+      } catch (IOException e) {
+        logger.debug("Cannot read the clusterId of directory={}", root, e);
+      }
+    }
+    return "";
+  }
+
+  /** Returns the last transaction ID in the newest image, or 0 if no image can be listed. */
+  public long findCheckpointTransactionId() {
+    long lastId = 0;
+    for (Path root : roots) {
+      try {
+        for (Path image : listFiles(root.resolve("current"), "fsimage_[0-9]{19}")) {
+          String name = image.getFileName().toString();
+          lastId = Math.max(lastId, Long.parseLong(name.substring("fsimage_".length())));
+        }
+      } catch (IOException e) {
+        logger.debug("Cannot list the images of directory={}", root, e);
+      }
+    }
+    return lastId;
   }
 
   /** Records that the edits after these images are on JournalNodes. */

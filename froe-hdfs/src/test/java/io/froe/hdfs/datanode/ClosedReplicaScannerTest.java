@@ -1,5 +1,6 @@
 package io.froe.hdfs.datanode;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -37,6 +38,8 @@ class ClosedReplicaScannerTest implements ClosedReplicaScanner.Dataset {
   private final List<ReplicaInfo> reportedReplicas = new ArrayList<>();
   private Instant now = Instant.parse("2026-01-01T00:00:00Z");
   private ClosedReplicaScanner scanner = createScanner("1GB");
+  private int failureCount;
+  private int failingReplicaIndex = -1;
 
   enum Damage {
     FIRST_BYTE,
@@ -162,8 +165,23 @@ class ClosedReplicaScannerTest implements ClosedReplicaScanner.Dataset {
     }
   }
 
+  @Test
+  void continuesAfterARuntimeException() throws IOException {
+    invertByte(Path.of(createReplica(100).getBlockURI()), 0);
+    invertByte(Path.of(createReplica(100).getBlockURI()), 0);
+    failureCount = 2;
+
+    runRoundAfter(Duration.ofDays(7));
+    runRoundAfter(Duration.ZERO);
+    failingReplicaIndex = 0;
+    runRoundAfter(Duration.ZERO);
+
+    assertThat(reportedReplicas).containsExactly(replicas.get(1));
+  }
+
   @Override
   public List<ReplicaInfo> listReplicas() {
+    checkState(failureCount-- <= 0, "injected failure of the listing");
     return replicas;
   }
 
@@ -174,6 +192,7 @@ class ClosedReplicaScannerTest implements ClosedReplicaScanner.Dataset {
 
   @Override
   public void reportCorruption(ReplicaInfo replica) {
+    checkState(replicas.indexOf(replica) != failingReplicaIndex, "injected failure of a report");
     reportedReplicas.add(replica);
   }
 

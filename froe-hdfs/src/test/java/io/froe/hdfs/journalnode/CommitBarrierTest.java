@@ -3,6 +3,7 @@ package io.froe.hdfs.journalnode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import io.froe.hdfs.namenode.NameDirectories;
 import io.froe.protocol.JournalSegment;
 import io.froe.protocol.JournalState;
 import java.io.IOException;
@@ -33,7 +34,7 @@ class CommitBarrierTest {
     stores.remove().run();
 
     assertThat(quorum).isDone();
-    CommitRecord restarted = new CommitRecord(directory);
+    CommitRecord restarted = openRecord();
     restarted.checkJournalEnd(7);
     assertThatIOException()
         .isThrownBy(() -> restarted.checkJournalEnd(6))
@@ -65,7 +66,7 @@ class CommitBarrierTest {
 
   @Test
   void recordsOnlyWhatAMajorityHasFromOneWriter() throws IOException {
-    CommitRecord record = new CommitRecord(directory);
+    CommitRecord record = openRecord();
     JournalState silent = JournalState.getDefaultInstance();
 
     record.addMajorityCommit(List.of(createStatus(1, 9), createStatus(2, 8), silent));
@@ -78,11 +79,55 @@ class CommitBarrierTest {
   void ignoresADamagedRecord() throws IOException {
     Files.write(directory.resolve("froe-last-commit-1"), new byte[] {9, 8});
 
-    assertThat(new CommitRecord(directory).getLastCommit().getLastTransactionId()).isZero();
+    assertThat(openRecord().getLastCommit().getLastTransactionId()).isZero();
+  }
+
+  @Test
+  void ignoresARecordWithAnyFlippedBit() throws IOException {
+    storeCommit(7);
+    Path file = directory.resolve("froe-last-commit-1");
+    byte[] bytes = Files.readAllBytes(file);
+
+    for (int bitIndex = 0; bitIndex < 8 * bytes.length; bitIndex++) {
+      byte[] damaged = bytes.clone();
+      damaged[bitIndex / 8] ^= (byte) (1 << (bitIndex % 8));
+      Files.write(file, damaged);
+
+      assertThat(openRecord().getLastCommit().getLastTransactionId()).isZero();
+    }
+  }
+
+  @Test
+  void ignoresTheCommitsOfAnotherCluster() throws IOException {
+    formatNamespace("first");
+    storeCommit(7);
+    assertThat(openRecord().getLastCommit().getLastTransactionId()).isEqualTo(7);
+    formatNamespace("second");
+
+    CommitRecord record = openRecord();
+    JournalState status = createStatus(1, 9).toBuilder().setClusterId("first").build();
+    record.addMajorityCommit(List.of(status, status, status));
+
+    assertThat(record.getLastCommit().getLastTransactionId()).isZero();
+  }
+
+  private void formatNamespace(String clusterId) throws IOException {
+    Path current = Files.createDirectories(directory.resolve("name/current"));
+    Files.writeString(current.resolve("VERSION"), "clusterID=" + clusterId);
+  }
+
+  private void storeCommit(long lastId) throws IOException {
+    CommitRecord record = openRecord();
+    record.addCommit(createSegment(1, lastId));
+    record.storeRecord();
+  }
+
+  private CommitRecord openRecord() throws IOException {
+    return new CommitRecord(directory, new NameDirectories(List.of(directory.resolve("name"))));
   }
 
   private CommitBarrier createBarrier(Duration storeTimeout) throws IOException {
-    return new CommitBarrier(new CommitRecord(directory), 3, stores::add, storeTimeout);
+    return new CommitBarrier(openRecord(), 3, stores::add, storeTimeout);
   }
 
   private static CompletableFuture<?> acknowledgeBatch(CommitBarrier barrier, long lastId) {

@@ -33,6 +33,7 @@ class JournalRepairerTest {
   private JournalFiles currentPeer;
   private JournalFiles stalePeer;
   private long nowNanos;
+  private boolean awaitsNameNodes;
 
   @BeforeEach
   void createMembers() throws IOException {
@@ -300,7 +301,6 @@ class JournalRepairerTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/journal-gap-passes-commit-check.md")
   void refusesToRefillALostMajorityFromAJournalWithAGap() throws IOException {
     currentPeer.directory.setAside("lost");
     stalePeer.directory.setAside("lost");
@@ -312,6 +312,68 @@ class JournalRepairerTest {
     repairer.addCommitReport(createCommitReport(1, createBound(1, 21, 25)));
 
     assertRefused(repairer, "lost edits");
+
+    repairer.addCommitReport(
+        createCommitReport(1, createBound(1, 21, 25)).toBuilder()
+            .setCheckpointTransactionId(20)
+            .build());
+    repairer.repairJournal();
+    assertThat(local.directory.readState()).isEqualTo(stalePeer.directory.readState());
+  }
+
+  @Test
+  void awaitsTheRecordOfTheLaterNameNodeAfterAPowerLoss() throws IOException {
+    local.formatJournal("cluster", 1);
+    awaitsNameNodes = true;
+    JournalRepairer repairer = createRepairer(/* trustsMajority= */ false);
+    nowNanos += Duration.ofMinutes(1).toNanos();
+    assertRefused(repairer, "report of a NameNode");
+    repairer.addCommitReport(createCommitReport(0, createBound(3, 21, 25)));
+    assertRefused(repairer, "report of every NameNode");
+
+    repairer.addCommitReport(createCommitReport(1, createBound(3, 21, 26)));
+
+    assertRefused(repairer, "have lost edits");
+  }
+
+  @Test
+  void votesWithoutAnAbsentNameNodeAfterTheTimeout() throws IOException {
+    createRepairerAfterReportTimeout().repairJournal();
+
+    assertSameState(currentPeer);
+  }
+
+  /**
+   * The absent NameNode has recorded transaction 26. The repairer's input is that of a current
+   * journal.
+   */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/two-empty-journals-roll-back.md",
+      withExceptions = AssertionError.class)
+  void refusesOldImagesWhoseLastCommitOnlyAnAbsentNameNodeRecords() throws IOException {
+    assertThatIOException().isThrownBy(createRepairerAfterReportTimeout()::repairJournal);
+  }
+
+  @Test
+  void ignoresTheCommitOfAnotherCluster() throws IOException {
+    JournalRepairer repairer = createRepairer(/* trustsMajority= */ false);
+    repairer.addCommitReport(
+        createCommitReport(0, createBound(9, 90, 99)).toBuilder().setClusterId("other").build());
+
+    repairer.repairJournal();
+
+    assertSameState(currentPeer);
+  }
+
+  private JournalRepairer createRepairerAfterReportTimeout() throws IOException {
+    local.formatJournal("cluster", 1);
+    awaitsNameNodes = true;
+    JournalRepairer repairer = createRepairer(/* trustsMajority= */ false);
+    repairer.addCommitReport(createCommitReport(0, createBound(3, 21, 25)));
+    assertRefused(repairer, "report of every NameNode");
+    nowNanos += JournalRepairer.REPORT_TIMEOUT.toNanos();
+    return repairer;
   }
 
   @Test
@@ -387,7 +449,13 @@ class JournalRepairerTest {
           }
         };
     return new JournalRepairer(
-        local.directory, local.openDeclarations(), members, trustsMajority, WRITE_TIMEOUT, ticker);
+        local.directory,
+        local.openDeclarations(),
+        members,
+        trustsMajority,
+        awaitsNameNodes,
+        WRITE_TIMEOUT,
+        ticker);
   }
 
   private void assertRefused(JournalRepairer repairer, String reason) throws IOException {

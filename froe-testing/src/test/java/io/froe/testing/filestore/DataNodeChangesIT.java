@@ -323,6 +323,25 @@ class DataNodeChangesIT {
   }
 
   @Test
+  void cloneReportsNoLossAtTheLastAddressOfItsSource() throws IOException {
+    List<Node> holders = hdfs.findReplicaNodes(PATH);
+    List<Node> others = new ArrayList<>(hdfs.cluster.getNodes(Role.DATANODE));
+    others.removeAll(holders);
+    Node source = holders.get(0);
+    Node clone = others.get(0);
+    List<LogReplica> replicas = findReplicas(source);
+    hdfs.cluster.destroyNode(clone.name());
+    copyDisk(source, clone.dataDirectory());
+    hdfs.startNodes(List.of(source));
+    awaitPublishedCounter(source);
+    hdfs.killNodes(List.of(source));
+
+    startAtAddress(clone, source);
+
+    assertNoLossReported(replicas, "has moved here");
+  }
+
+  @Test
   void startsWithAFailedVolumeAndReportsNoLossOfItsReplicas() throws IOException {
     Node node = hdfs.findReplicaNodes(PATH).get(0);
     List<LogReplica> replicas = findReplicas(node);

@@ -33,6 +33,7 @@ import java.io.File;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.SocketTimeoutException;
@@ -539,7 +540,8 @@ class HdfsMetadataFaultsIT {
     DiskRollbackGuard.protectDirectories(
         hdfs.settings.withValue(HdfsSettings.DISK_COUNTER_INTERVAL, "24h"),
         List.of(clone.getParent()),
-        OTHER_HOST);
+        OTHER_HOST,
+        InetAddress.getLoopbackAddress());
 
     assertThat(ConfigFiles.readProperties(clone).get("id")).isNotEqualTo(values.get("id"));
   }

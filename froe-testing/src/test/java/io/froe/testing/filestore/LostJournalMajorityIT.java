@@ -8,7 +8,7 @@ import com.google.common.net.HostAndPort;
 import io.froe.cli.cluster.Node;
 import io.froe.daemon.config.Role;
 import io.froe.hdfs.journalnode.JournalNodeClient;
-import io.froe.protocol.JournalSegment;
+import io.froe.protocol.StoredCommit;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -180,7 +180,7 @@ class LostJournalMajorityIT {
 
   private static long readRecordedId(Node nameNode) throws IOException {
     try (var input = Files.newInputStream(nameNode.dataDirectory().resolve("froe-last-commit-1"))) {
-      return JournalSegment.parseDelimitedFrom(input).getLastTransactionId();
+      return StoredCommit.parseDelimitedFrom(input).getLastCommit().getLastTransactionId();
     }
   }
 

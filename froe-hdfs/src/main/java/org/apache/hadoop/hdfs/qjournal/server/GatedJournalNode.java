@@ -1,5 +1,6 @@
 package org.apache.hadoop.hdfs.qjournal.server;
 
+import com.google.common.base.Strings;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -63,6 +64,10 @@ public final class GatedJournalNode extends JournalNode {
         }
       }.start(journalId);
     }
+  }
+
+  public static String getClusterId(Journal journal) {
+    return Strings.nullToEmpty(journal.getStorage().getClusterID());
   }
 
   public boolean hasAcceptedEdits() {
