@@ -1,11 +1,13 @@
-# The catalog's segments lack a spare replica for 35 s after a start
+# The catalog's segments lacked a spare replica for 35 s after a start
 
-**Open.** It costs time, and loses nothing.
+**Found by.** An independent check with six DataNodes and NameNode calls of 500 ms.
 
-**Found by** an independent check with six DataNodes and NameNode calls of 500 ms: 35 s after the start, one DataNode's death stopped the catalog for 3.6 s.
+**Symptom.** 35 s after the start, one DataNode's death stopped the catalog for 3.6 s.
 
-**Cause.** The catalog's log needs four acknowledgments, so a segment that is created while four DataNodes run has no spare replica. `LogFileChain.improveStandby` looks for a better layout within 5 s of a switch, and then only every 30 s.
+**Cause.** The catalog's log needs four acknowledgments, so a segment that is created while four DataNodes run has no spare replica. `LogFileChain.improveStandby` looked for a better layout only every 30 s. In a single rack it never found one, because layouts were compared only by their quorum and racks.
 
-**Not attempted.** The check could run every 5 s while a segment has no spare replica. In a cluster of three or four DataNodes it would then never slow down.
+**Fix.** The check runs every 5 s while the standby segment has no spare replica, and a spare replica makes a layout better.
 
-**Test.** `NameNodeLatencyTest.addsASpareReplicaSoonAfterAFifthNodeStarts`, expected to fail. It passes with a wait of 45 s instead of 15 s.
+**Test.** `NameNodeLatencyTest.addsASpareReplicaSoonAfterAFifthNodeStarts`, with one rack and with six.
+
+**Cost.** Reasoned: with three DataNodes, or four for the catalog, each log plans a segment every 5 s, which pings the DataNodes.

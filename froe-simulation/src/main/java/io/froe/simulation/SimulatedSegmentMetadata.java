@@ -3,6 +3,7 @@ package io.froe.simulation;
 import static io.froe.runtime.filestore.FileStore.REPLICA_COUNT;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import io.froe.logservice.client.SegmentMetadata;
 import io.froe.protocol.LogListing;
 import io.froe.protocol.SegmentDescriptor;
@@ -113,6 +114,12 @@ final class SimulatedSegmentMetadata implements SegmentMetadata {
   }
 
   @Override
+  public void setMarkerNodes(WritableFile marker, Set<String> names) {
+    ((SimulatedWritableFile) marker)
+        .setAvoidedNodes(Sets.difference(files.listStorageNodes().keySet(), names));
+  }
+
+  @Override
   public long getFileLength(String path) throws IOException {
     return calls.call(
         FileOperation.SEGMENT_METADATA, path, () -> hdfs.namespace.getFile(path).reportedLength);
@@ -168,11 +175,13 @@ final class SimulatedSegmentMetadata implements SegmentMetadata {
 
   @Override
   public void replaceFile(String source, String destination) throws IOException {
+    calls.awaitNameNodeCalls(destination, NameNodeCall.GET_ATTRIBUTES);
     calls.call(
         FileOperation.RENAME,
         source,
         () -> {
           StoredFile replacement = hdfs.namespace.getFile(source);
+          var unused = hdfs.namespace.getFile(destination);
           hdfs.namespace.delete(destination);
           hdfs.namespace.rename(source, destination);
           return replacement;

@@ -32,7 +32,7 @@ final class SimulatedWritableFile implements WritableFile {
   private final String path;
   private final StoredFile file;
   private final long maxLength;
-  private final Set<String> avoidedNodes;
+  private Set<String> avoidedNodes;
   private Set<String> pipelineNodes = Set.of();
   private long lastTotalPauseNanos;
   private boolean isUnusable;
@@ -51,6 +51,10 @@ final class SimulatedWritableFile implements WritableFile {
     this.file = file;
     this.maxLength = maxLength;
     this.avoidedNodes = avoidedNodes;
+  }
+
+  void setAvoidedNodes(Set<String> nodes) {
+    avoidedNodes = nodes;
   }
 
   @Override

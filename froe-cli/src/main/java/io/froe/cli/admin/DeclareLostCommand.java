@@ -122,7 +122,8 @@ final class DeclareLostCommand implements Callable<Integer> {
       throw Status.FAILED_PRECONDITION
           .withDescription(
               "nothing is declared, because these nodes respond: "
-                  + String.join(", ", report.getRunningNodesList()))
+                  + String.join(", ", report.getRunningNodesList())
+                  + ". To declare a DataNode whose disk has failed for good, stop it first")
           .asRuntimeException();
     }
     report

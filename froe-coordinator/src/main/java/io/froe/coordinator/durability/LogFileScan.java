@@ -36,7 +36,11 @@ final class LogFileScan implements FileScan {
   }
 
   static List<String> listDirectories(CatalogFiles catalogFiles) {
-    return List.of(catalogFiles.getDirectory(), MirrorDirectory.ROOT, StorePaths.LOG_ROOT);
+    return List.of(
+        catalogFiles.getDirectory(),
+        MirrorDirectory.ROOT,
+        StorePaths.MIRROR_LOG_ROOT,
+        StorePaths.LOG_ROOT);
   }
 
   @Override
@@ -74,9 +78,19 @@ final class LogFileScan implements FileScan {
             count ->
                 sealedPaths.contains(count.path())
                     || MirrorDirectory.isMirrorFile(count.path())
+                    || isClosedMirrorLogFile(count)
                     || catalogFiles.isSnapshot(count.path())
                     || isInUnsealedLog(count, firstNumbersByDirectory))
         .toList();
+  }
+
+  /** The writer of the mirror's log replaces and copies an open file by itself. */
+  private static boolean isClosedMirrorLogFile(ReplicaCount count) {
+    String path =
+        PrefixCopy.parsePath(count.path()).map(PrefixCopy::sourcePath).orElse(count.path());
+    return count.isClosed()
+        && path.startsWith(StorePaths.MIRROR_LOG_ROOT + "/")
+        && LogFileNames.parseFileNumber(path.substring(getParent(path).length() + 1)).isPresent();
   }
 
   private void addCount(ReplicaCount count) {

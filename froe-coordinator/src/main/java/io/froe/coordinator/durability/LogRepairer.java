@@ -1,5 +1,7 @@
 package io.froe.coordinator.durability;
 
+import static com.google.common.collect.ImmutableSet.toImmutableSet;
+
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import io.froe.coordinator.catalog.CatalogServer;
@@ -21,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,6 +59,9 @@ final class LogRepairer {
   private final Set<String> fencingPaths = new HashSet<>();
   private final Set<String> copyingPaths = new HashSet<>();
 
+  /** Of the last {@link LogFileScan}. The copier's threads skip a queued file that has left it. */
+  private volatile Set<String> deficitPaths = Set.of();
+
   LogRepairer(
       Environment environment,
       FileStore fileStore,
@@ -70,12 +76,16 @@ final class LogRepairer {
     copier = new PrefixCopier(environment, fileStore);
   }
 
+  /** Repairs the deficits of an {@link EvidenceScan}. */
   void replaceClosedSegments(List<Deficit> deficits) {
-    deficits.forEach(deficit -> replaceClosedSegment(deficit.count()));
+    deficits.forEach(deficit -> replaceClosedSegment(deficit.count(), path -> true));
   }
 
   void repairDeficits(List<Deficit> deficits) {
-    replaceClosedSegments(deficits);
+    deficitPaths =
+        deficits.stream().map(deficit -> deficit.count().path()).collect(toImmutableSet());
+    deficits.forEach(
+        deficit -> replaceClosedSegment(deficit.count(), path -> deficitPaths.contains(path)));
     ListMultimap<String, ReplicaCount> countsByDirectory =
         MultimapBuilder.treeKeys().arrayListValues().build();
     for (Deficit deficit : deficits) {
@@ -111,11 +121,11 @@ final class LogRepairer {
     return count.usableCount() <= 1;
   }
 
-  private void replaceClosedSegment(ReplicaCount count) {
+  private void replaceClosedSegment(ReplicaCount count, Predicate<String> needsCopy) {
     String path = count.path();
     if (count.isClosed() && copyingPaths.size() < MAX_COPIED_FILE_COUNT && copyingPaths.add(path)) {
       copier
-          .replaceSegment(path)
+          .replaceSegment(path, () -> needsCopy.test(path))
           .whenCompleteAsync(
               (unused, failure) -> {
                 copyingPaths.remove(path);

@@ -229,6 +229,11 @@ public final class RecoveryManager implements CatalogListener {
           }
 
           @Override
+          public boolean isCancelled() {
+            return loop.isStopped();
+          }
+
+          @Override
           public void markRenamed() {
             loop.executeUrgently(() -> unsealedLogs.watchServer(server));
           }

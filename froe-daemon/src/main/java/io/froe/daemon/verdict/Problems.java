@@ -73,7 +73,8 @@ public final class Problems {
           "Pass other servers or a coordinator with --endpoint. If no node runs, start the "
               + "cluster, with all JournalNodes.";
       case HOSTS_AWAITED ->
-          "Start these hosts. Only if their disks are gone for good, run `froe admin declare-lost HOST...`.";
+          "Start these hosts. If the DataNode of one runs, it cannot read a replica: repair its disk and restart it."
+              + " Only if the disks are gone for good, stop any such DataNode and run `froe admin declare-lost HOST...`.";
       case NO_NAMENODE ->
           "Start the NameNode. A pair also needs most JournalNodes and ZooKeeper servers,"
               + " and after a reboot all three JournalNodes, or four of five.";

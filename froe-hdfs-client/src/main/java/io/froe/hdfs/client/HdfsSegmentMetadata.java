@@ -122,6 +122,16 @@ public final class HdfsSegmentMetadata implements SegmentMetadata {
   }
 
   @Override
+  public void setMarkerNodes(WritableFile marker, Set<String> names) throws IOException {
+    List<DatanodeInfo> nodes =
+        placer.listLiveNodes().stream().filter(node -> names.contains(node.getXferAddr())).toList();
+    if (nodes.size() < names.size()) {
+      throw new IOException("only nodes=" + nodes + " of " + names + " are live");
+    }
+    ((HdfsWritableFile) marker).replaceChosenNodes(nodes, new PipelineWatch(prober, nodes));
+  }
+
+  @Override
   public long getFileLength(String path) throws IOException {
     return getStatus(path).getLen();
   }
@@ -163,8 +173,11 @@ public final class HdfsSegmentMetadata implements SegmentMetadata {
 
   @Override
   public void replaceFile(String source, String destination) throws IOException {
+    // The path of an inode no longer resolves after its deletion, so no trimmed file returns.
     client.rename(
-        pathResolver.apply(source), pathResolver.apply(destination), Options.Rename.OVERWRITE);
+        pathResolver.apply(source),
+        "/.reserved/.inodes/" + getStatus(destination).getFileId(),
+        Options.Rename.OVERWRITE);
     // The NameNode answers a retried rename from its memory. This edit follows it, and is synced.
     client.setTimes(pathResolver.apply(destination), System.currentTimeMillis(), /* atime= */ -1);
   }

@@ -31,13 +31,13 @@ final class HdfsWritableFile implements WritableFile {
   private final long blockSize;
   private final long maxLength;
   private final Executor backgroundExecutor;
-  private final PipelineWatch watch;
   private final StockDaemonDetector stockDaemonDetector;
 
   private long length;
   private long syncedLength;
   private @Nullable IOException failure;
   private volatile DatanodeInfo[] pipeline;
+  private volatile PipelineWatch watch;
 
   HdfsWritableFile(
       DFSClient client,
@@ -144,6 +144,13 @@ final class HdfsWritableFile implements WritableFile {
   /** Returns the last pipeline that was seen; before the first, the chosen nodes. Thread-safe. */
   List<DatanodeInfo> getLastPipeline() {
     return List.of(pipeline);
+  }
+
+  /** Precedes the first write. */
+  void replaceChosenNodes(List<DatanodeInfo> nodes, PipelineWatch nodesWatch) {
+    PipelineOverrides.addOverride(client.getClientName(), getFileId(), nodes);
+    watch = nodesWatch;
+    pipeline = nodes.toArray(DatanodeInfo[]::new);
   }
 
   long getFileId() {

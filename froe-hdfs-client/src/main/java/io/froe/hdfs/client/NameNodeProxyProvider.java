@@ -86,6 +86,9 @@ public final class NameNodeProxyProvider<T> extends ConfiguredFailoverProxyProvi
         throw new InterruptedIOException(
             "pipeline recovery is disabled: method=" + method.getName());
       }
+      if (method.equals(ADD_BLOCK_METHOD)) {
+        PipelineOverrides.applyOverride(arguments);
+      }
       FinalWrite write = FinalWrite.getCurrent();
       if (write != null && method.equals(FSYNC_METHOD)) {
         // It would log the block's length, as the close that follows does.

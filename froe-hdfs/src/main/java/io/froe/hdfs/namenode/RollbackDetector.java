@@ -9,6 +9,7 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.protocol.Block;
 import org.apache.hadoop.hdfs.server.blockmanagement.BlockIdManager;
 import org.apache.hadoop.hdfs.server.namenode.FSNamesystem;
+import org.apache.hadoop.hdfs.server.namenode.RestoreMarker;
 import org.apache.hadoop.hdfs.server.protocol.StorageBlockReport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,23 +32,27 @@ final class RollbackDetector {
     // One of several NameNodes loads the later edits from the JournalNodes.
     isEnabled = !namesystem.isHaEnabled() && !configuration.getBoolean(OVERRIDE_KEY, false);
     if (!namesystem.isHaEnabled() && !isEnabled) {
-      skipLostIds(namesystem.getBlockManager().getBlockIdManager());
+      skipLostIds(namesystem);
     }
   }
 
   /**
-   * Continues above the block IDs and stamps of the lost edits. Their replicas then neither hold
-   * safe mode nor pass for those of new files. The clock separates two restores of one copy.
+   * Continues above the inode IDs, block IDs and stamps of the lost edits. Their replicas then
+   * neither hold safe mode nor pass for those of new files. The clock separates two restores of one
+   * copy.
    */
-  private static void skipLostIds(BlockIdManager ids) {
+  private static void skipLostIds(FSNamesystem namesystem) {
+    BlockIdManager ids = namesystem.getBlockManager().getBlockIdManager();
     long lastId =
         Longs.max(
                 ids.getLastAllocatedContiguousBlockId(),
                 ids.getGenerationStamp(),
+                namesystem.getFSDirectory().getLastInodeId(),
                 MILLISECONDS.toMicros(System.currentTimeMillis()))
             + MIN_SKIPPED_ID_COUNT;
     ids.setLastAllocatedContiguousBlockId(lastId);
     ids.setGenerationStamp(lastId);
+    RestoreMarker.raiseLastInodeId(namesystem, lastId);
   }
 
   /**

@@ -53,6 +53,9 @@ public interface SegmentMetadata {
    */
   long getFileId(String path, WritableFile file) throws IOException;
 
+  /** Makes {@code marker}, which has no content yet, use the three nodes with {@code names}. */
+  void setMarkerNodes(WritableFile marker, Set<String> names) throws IOException;
+
   /** Returns the length that a listing would show. */
   long getFileLength(String path) throws IOException;
 
@@ -69,6 +72,8 @@ public interface SegmentMetadata {
 
   /**
    * Renames {@code source} atomically, and deletes the file at {@code destination} in that step.
+   *
+   * @throws java.io.FileNotFoundException if either file is missing
    */
   void replaceFile(String source, String destination) throws IOException;
 }

@@ -1,12 +1,14 @@
 package io.froe.logservice.client;
 
 import static com.google.common.base.Preconditions.checkState;
+import static com.google.common.collect.ImmutableSet.toImmutableSet;
 
 import io.froe.logservice.client.SegmentMetadata.Placement;
 import io.froe.protocol.SegmentDescriptor;
 import io.froe.protocol.SegmentNode;
 import io.froe.protocol.SegmentRequest;
 import io.froe.runtime.Environment;
+import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.PipelinedFile;
 import io.froe.runtime.filestore.SegmentLayout;
 import io.froe.runtime.filestore.StorePaths;
@@ -15,6 +17,7 @@ import io.froe.transport.frames.FrameClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -44,7 +47,7 @@ final class SegmentWriter implements PipelinedFile {
   private final SegmentDescriptor.Builder descriptor = SegmentDescriptor.newBuilder();
   private final FirstChunks firstChunks = new FirstChunks();
   private volatile Set<String> nodeNames;
-  private volatile boolean isPublishing;
+  private volatile boolean isWritingMarker;
   private volatile boolean isPublished;
   private volatile SegmentLayout layout = SegmentLayout.UNKNOWN;
 
@@ -168,12 +171,12 @@ final class SegmentWriter implements PipelinedFile {
 
   @Override
   public boolean hasUnresponsiveNode() {
-    if (isPublishing && !isPublished) {
+    if (isWritingMarker && !isPublished) {
       return marker.hasUnresponsiveNode();
     }
     Set<String> unresponsiveNames = placement.unresponsiveNodeNames().get();
-    if (!isPublished || unresponsiveNames.isEmpty()) {
-      return !unresponsiveNames.isEmpty();
+    if (unresponsiveNames.isEmpty()) {
+      return false;
     }
     // A sync does not wait for the replicas beyond its quorum.
     return stream.listNodes().stream()
@@ -219,14 +222,31 @@ final class SegmentWriter implements PipelinedFile {
   }
 
   private void publishSegment() throws IOException {
-    isPublishing = true;
     descriptor.addAllNodes(stream.listNodes());
     stream.checkUsable();
     layout = findLayout(metadata, descriptor.getNodesList(), descriptor.getAcknowledgmentCount());
     environment.reachProbe("segment.publish");
     metadata.storeDescriptor(path, descriptor.build());
+    placeMarker();
+    isWritingMarker = true;
     Markers.writeContent(marker);
     nodeNames = Markers.getNodeNames(descriptor.getNodesList());
     isPublished = true;
+  }
+
+  /** The marker's write waits for each of its three nodes, so it avoids those that have failed. */
+  private void placeMarker() throws IOException {
+    Set<String> unresponsiveNames = placement.unresponsiveNodeNames().get();
+    Set<String> names =
+        descriptor.getNodesList().stream()
+            .map(SegmentNode::getName)
+            .sorted(Comparator.comparing(unresponsiveNames::contains))
+            .limit(FileStore.REPLICA_COUNT)
+            .collect(toImmutableSet());
+    if (!names.equals(
+        Markers.getNodeNames(placement.nodes().subList(0, FileStore.REPLICA_COUNT)))) {
+      environment.reachProbe("segment.move-marker");
+      metadata.setMarkerNodes(marker, names);
+    }
   }
 }

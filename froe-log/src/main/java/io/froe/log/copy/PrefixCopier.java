@@ -62,17 +62,26 @@ public final class PrefixCopier {
    * Makes one attempt to replace a closed segment by an HDFS file, which regains lost replicas by
    * itself.
    *
-   * @return completes with false if the file is no closed segment
+   * @param isNeeded is called on another thread when the copy leaves its queue
+   * @return completes with false if the file is no closed segment, or needs no copy any more
    */
-  public CompletableFuture<Boolean> replaceSegment(String path) {
+  public CompletableFuture<Boolean> replaceSegment(String path, BooleanSupplier isNeeded) {
     return Environment.submitTask(
         executor,
         () -> {
-          if (!fileStore.isSegment(path) || !fileStore.isFileClosed(path)) {
+          if (!isNeeded.getAsBoolean()
+              || !fileStore.isSegment(path)
+              || !fileStore.isFileClosed(path)) {
             return false;
           }
           try (ReadableFile source = fileStore.openSelfCheckedFile(path)) {
-            fileStore.replaceSegment(path, writeTemporaryCopy(source, path));
+            String copyPath = writeTemporaryCopy(source, path);
+            try {
+              fileStore.replaceSegment(path, copyPath);
+            } catch (FileNotFoundException e) {
+              fileStore.delete(copyPath);
+              throw e;
+            }
           }
           environment.reachProbe("wal.segment-replaced");
           logger.info("Copied the closed segment logFile={}, which lacked replicas", path);

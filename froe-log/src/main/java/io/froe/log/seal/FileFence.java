@@ -9,6 +9,7 @@ import io.froe.runtime.Environment;
 import io.froe.runtime.filestore.ReadableFile;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -16,7 +17,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,19 +36,19 @@ final class FileFence {
   private final SealContext context;
   private final Environment environment;
   private final FencedFile file;
-  private final Consumer<IOException> onDelay;
+  private final SealListener listener;
   private CompletableFuture<FenceRound> round;
   private OptionalLong waitStartNanos = OptionalLong.empty();
 
   /**
    * Sends the fence requests.
    *
-   * @param onDelay gets the cause each time that no replica can be used yet
+   * @param listener gets the cause each time that no replica can be used yet
    */
-  FileFence(SealContext context, FencedFile file, Consumer<IOException> onDelay) {
+  FileFence(SealContext context, FencedFile file, SealListener listener) {
     this.context = context;
     this.file = file;
-    this.onDelay = onDelay;
+    this.listener = listener;
     environment = context.environment();
     round = startRound(/* isRetry= */ false);
   }
@@ -72,7 +72,7 @@ final class FileFence {
   }
 
   /**
-   * Waits, without limit, until a replica is known to be complete, and reads it.
+   * Waits until a replica is known to be complete, and reads it. Only a cancellation ends the wait.
    *
    * @param linkedLength the acknowledged length, if a later file records it
    * @return empty if no sync of the file had returned before the rename, so that it is never used
@@ -111,7 +111,7 @@ final class FileFence {
     round = startRound(/* isRetry= */ true);
   }
 
-  private FenceRound awaitRound() throws FileNotFoundException {
+  private FenceRound awaitRound() throws IOException {
     for (int failureCount = 0; ; failureCount++) {
       try {
         return environment.await(round);
@@ -203,9 +203,12 @@ final class FileFence {
         + current.describeOutcomes();
   }
 
-  private void reportDelay(String cause, Set<String> awaitedHosts) {
+  private void reportDelay(String cause, Set<String> awaitedHosts) throws InterruptedIOException {
+    if (listener.isCancelled()) {
+      throw new InterruptedIOException("the seal of logFile=" + file.getPath() + " is cancelled");
+    }
     String message = "Waiting for logFile=" + file.getPath() + ", because " + cause;
     logger.warn(message);
-    onDelay.accept(new AwaitedHostsException(message, awaitedHosts));
+    listener.reportUnreadableFile(new AwaitedHostsException(message, awaitedHosts));
   }
 }

@@ -87,8 +87,7 @@ final class SealAttempt {
     NavigableSet<Long> numbers = filesByNumber.navigableKeySet();
     for (long number : Sets.difference(numbers.descendingSet(), closedNumbers)) {
       if (!hasPrefixCopy(number, 0)) {
-        fencesByFileNumber.put(
-            number, new FileFence(context, getFile(number), listener::reportUnreadableFile));
+        fencesByFileNumber.put(number, new FileFence(context, getFile(number), listener));
       }
     }
     for (long number : closedNumbers.descendingSet()) {

@@ -21,4 +21,9 @@ public interface SealListener {
 
   /** Reports, repeatedly, why the attempt waits for the replicas of a file. */
   default void reportUnreadableFile(IOException failure) {}
+
+  /** Returns whether an attempt that waits for replicas should fail, and so release its thread. */
+  default boolean isCancelled() {
+    return false;
+  }
 }

@@ -89,7 +89,6 @@ final class HeaderSync {
   boolean isWaitingForNameNode() {
     return hasSyncedReplicas()
         && file.getOutput() instanceof PipelinedFile segment
-        && !segment.isDegraded()
         && !segment.hasUnresponsiveNode();
   }
 

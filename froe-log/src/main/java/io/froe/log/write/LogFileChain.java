@@ -659,7 +659,7 @@ final class LogFileChain {
       boolean isRackCheckDue =
           nowNanos - nextRackCheckNanos >= 0
               && LogFileSupplier.sharesRackFailure(currentFile, standbyFile);
-      if (!isRackCheckDue && !supplier.hasReducedQuorum(standbyFile)) {
+      if (!isRackCheckDue && !supplier.lacksNodes(standbyFile)) {
         return;
       }
       nextRackCheckNanos = nowNanos + RACK_CHECK_INTERVAL_NANOS;

@@ -80,6 +80,9 @@ final class LogFileSupplier {
   private long nextFileNumber = LogFileNames.FIRST_FILE_NUMBER;
   private volatile boolean isStopped;
 
+  /** The nodes that the last segment has lost during its creation. */
+  private Set<String> leftOutNodes = Set.of();
+
   LogFileSupplier(
       Environment environment, LogStore fileStore, Settings settings, String directory) {
     this.environment = environment;
@@ -110,10 +113,11 @@ final class LogFileSupplier {
         : LogOutputs.usesSegments(environment, settings);
   }
 
-  /** Returns whether {@code file} is a segment with too few nodes for the configured quorum. */
-  boolean hasReducedQuorum(LogFile file) {
+  /** Returns whether {@code file} is a segment without the configured quorum or a spare replica. */
+  boolean lacksNodes(LogFile file) {
     return file.isPipelined()
-        && file.getOutput().getPipelineNodes().size() < quorum.acknowledgmentCount();
+        && file.getOutput().getPipelineNodes().size()
+            < Math.min(quorum.acknowledgmentCount() + 1, quorum.replicaCount());
   }
 
   /** Returns whether {@code file} tolerates fewer losses than {@code other}. */
@@ -182,6 +186,10 @@ final class LogFileSupplier {
    */
   LogFile createFile(Set<String> avoidedNodes) throws FileNotFoundException {
     Queue<Set<String>> failedPipelines = EvictingQueue.create(MAX_FAILED_PIPELINE_COUNT);
+    // Avoiding the current file's nodes instead could select the same faulty node each time.
+    if (!leftOutNodes.isEmpty()) {
+      avoidedNodes = leftOutNodes;
+    }
     for (int failureCount = 0; !isStopped; failureCount++) {
       String path = LogFileNames.getPath(directory, nextFileNumber);
       // Each abandoned file stays until the log is trimmed, so further attempts need a trial first.
@@ -204,9 +212,14 @@ final class LogFileSupplier {
                         environment, fileStore, settings, path, maxFileLength, avoidedNodes),
                     isInitializing::get));
         nextFileNumber++;
+        Set<String> chosenNodes = file.getOutput().getPipelineNodes();
         boolean isUsable = initializeFile(file);
         isInitializing.set(false);
         if (isUsable) {
+          leftOutNodes =
+              file.isPipelined()
+                  ? Sets.difference(chosenNodes, file.getOutput().getPipelineNodes())
+                  : Set.of();
           confirmDirectory(file);
           return file;
         }

@@ -610,7 +610,7 @@ class ReplicaLossTest {
     PrefixCopier copier = new PrefixCopier(process, log.hdfs.connect(process));
     for (ReplicaCount count : counts) {
       if (!count.isSufficient()) {
-        log.simulation.await(copier.replaceSegment(count.path()));
+        log.simulation.await(copier.replaceSegment(count.path(), () -> true));
       }
     }
   }

@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.froe.log.LogFixture;
 import io.froe.log.LogKind;
 import io.froe.log.format.Chunks;
+import io.froe.protocol.LogExtent;
 import io.froe.protocol.SealedLog;
+import io.froe.simulation.SimulatedProcess;
 import io.froe.simulation.StorageNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,6 +96,38 @@ final class UnreadableReplicaTest {
       log.simulation.runUntil(seal::isDone, Duration.ofSeconds(60));
 
       log.assertRecovered(log.simulation.await(seal));
+    }
+  }
+
+  @Test
+  void endsAWaitingSealAtItsCancellation() throws IOException {
+    try (LogFixture log = new LogFixture(LogKind.THREE_OF_FOUR, 1)) {
+      assertThat(
+              startSealAfterPowerLoss(
+                  log, 3, node -> node.getSegmentDisk().failExistingFileReads()))
+          .isNotDone();
+      AtomicBoolean isCancelled = new AtomicBoolean();
+      SealListener listener =
+          new SealListener() {
+            @Override
+            public void acceptExtent(LogExtent extent) {}
+
+            @Override
+            public boolean isCancelled() {
+              return isCancelled.get();
+            }
+          };
+      SimulatedProcess process = log.simulation.createProcess("cancelled-sealer");
+      LogSealer sealer = new LogSealer(process, log.hdfs.connect(process), log.settings);
+      CompletableFuture<SealedLog> seal =
+          process.startTask(() -> sealer.sealRenamed(LogFixture.SEALED_DIRECTORY, 1, listener));
+      log.simulation.runFor(Duration.ofSeconds(20));
+      assertThat(seal).isNotDone();
+
+      isCancelled.set(true);
+      log.simulation.runFor(Duration.ofSeconds(10));
+
+      assertThat(seal).isCompletedExceptionally();
     }
   }
 

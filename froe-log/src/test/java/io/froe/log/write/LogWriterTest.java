@@ -296,7 +296,9 @@ class LogWriterTest {
                   TrialLogFile.tryWriteFile(
                       process, other.hdfs.connect(process), other.settings, hosts));
 
-      assertThat(other.simulation.await(trial)).isEqualTo(avoidsHost);
+      // A segment on all four nodes keeps its quorum.
+      assertThat(other.simulation.await(trial))
+          .isEqualTo(avoidsHost || kind == LogKind.THREE_OF_FOUR);
     }
   }
 
@@ -316,6 +318,26 @@ class LogWriterTest {
   }
 
   @Test
+  void placesTheNextSegmentWithoutTheNodeThatTheLastOneLeftOut() throws IOException {
+    assumeTrue(kind == LogKind.THREE_OF_FOUR);
+    log.hdfs.setReportsSlowDisks(false);
+    log.startWriter();
+    log.writeRecords(1, 100);
+    log.getCurrentFileNodes().get(0).setDiskDelay(ofMillis(550));
+    for (int index = 0; index < 2; index++) {
+      log.simulation.await(log.writer.roll());
+    }
+
+    for (int index = 0; index < 300; index++) {
+      log.writeRecords(1, 100);
+      log.simulation.runFor(ofMillis(200));
+    }
+
+    assertThat(log.simulation.getProbeCount("wal.create-file")).isLessThanOrEqualTo(8);
+    assertThat(log.getCurrentFileNodes()).hasSize(4);
+  }
+
+  @Test
   void switchesPromptlyEachTimeARollReturnsToASlowDisk() throws IOException {
     log.hdfs.setReportsSlowDisks(false);
     log.setValue(LogSettings.FILE_SIZE, "2KB");
@@ -329,7 +351,11 @@ class LogWriterTest {
     // The first sync of a segment has two flushes, and so reveals the slow disk before a write
     // does.
     String probe =
-        kind == LogKind.HDFS_FILES ? "wal.switch-after-slow-sync" : "wal.abandon-unused-file";
+        switch (kind) {
+          case HDFS_FILES -> "wal.switch-after-slow-sync";
+          case THREE_OF_THREE -> "wal.abandon-unused-file";
+          case THREE_OF_FOUR -> "segment.move-marker";
+        };
     assertThat(log.simulation.getProbeCount(probe)).isGreaterThan(5);
   }
 

@@ -16,7 +16,8 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A log whose NameNode is slow, and whose DataNodes are not. All times are virtual. */
 final class NameNodeLatencyTest {
@@ -93,9 +94,6 @@ final class NameNodeLatencyTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/new-segment-with-quorum-abandoned.md",
-      withExceptions = AssertionError.class)
   void usesANewSegmentThatLosesOneOfFourNodesDuringItsCreation() throws IOException {
     try (LogFixture log = new LogFixture(LogKind.THREE_OF_FOUR, 1, /* nodeCount= */ 4)) {
       log.startWriter();
@@ -111,12 +109,10 @@ final class NameNodeLatencyTest {
   }
 
   /** The quorum is that of the catalog's log. */
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/segments-without-spare-replica.md",
-      withExceptions = AssertionError.class)
-  void addsASpareReplicaSoonAfterAFifthNodeStarts() throws IOException {
-    try (LogFixture log = new LogFixture(LogKind.THREE_OF_FOUR, 1, 6, /* rackCount= */ 6)) {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 6})
+  void addsASpareReplicaSoonAfterAFifthNodeStarts(int rackCount) throws IOException {
+    try (LogFixture log = new LogFixture(LogKind.THREE_OF_FOUR, 1, 6, rackCount)) {
       log.setValue(LogSettings.SEGMENT_REPLICAS, "5");
       log.setValue(LogSettings.SEGMENT_ACKNOWLEDGMENTS, "4");
       List<StorageNode> lateNodes = log.hdfs.getNodes().subList(4, 6);

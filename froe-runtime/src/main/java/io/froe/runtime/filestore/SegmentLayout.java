@@ -12,9 +12,11 @@ import java.util.Set;
  *
  * @param rackCount the racks of its replicas, up to three, with which any loss leaves two replicas
  * @param criticalRacks those without which it has no quorum
+ * @param hasSpareReplica whether it has more replicas than its quorum needs
  */
-public record SegmentLayout(int acknowledgmentCount, int rackCount, Set<String> criticalRacks) {
-  public static final SegmentLayout UNKNOWN = new SegmentLayout(0, 0, Set.of());
+public record SegmentLayout(
+    int acknowledgmentCount, int rackCount, Set<String> criticalRacks, boolean hasSpareReplica) {
+  public static final SegmentLayout UNKNOWN = new SegmentLayout(0, 0, Set.of(), false);
 
   /** {@code racks} has an element for each replica. */
   public static SegmentLayout createLayout(List<String> racks, int acknowledgmentCount) {
@@ -23,7 +25,8 @@ public record SegmentLayout(int acknowledgmentCount, int rackCount, Set<String> 
         Math.min(Set.copyOf(racks).size(), FileStore.REPLICA_COUNT),
         racks.stream()
             .filter(rack -> racks.size() - Collections.frequency(racks, rack) < acknowledgmentCount)
-            .collect(toImmutableSet()));
+            .collect(toImmutableSet()),
+        racks.size() > acknowledgmentCount);
   }
 
   public boolean isBetterThan(SegmentLayout other) {
@@ -31,6 +34,7 @@ public record SegmentLayout(int acknowledgmentCount, int rackCount, Set<String> 
             .compare(acknowledgmentCount, other.acknowledgmentCount)
             .compare(rackCount, other.rackCount)
             .compare(other.criticalRacks.size(), criticalRacks.size())
+            .compareFalseFirst(hasSpareReplica, other.hasSpareReplica)
             .result()
         > 0;
   }
@@ -40,7 +44,8 @@ public record SegmentLayout(int acknowledgmentCount, int rackCount, Set<String> 
     return new SegmentLayout(
         acknowledgmentCount,
         rackCount,
-        criticalRacks.stream().filter(other.criticalRacks::contains).collect(toImmutableSet()));
+        criticalRacks.stream().filter(other.criticalRacks::contains).collect(toImmutableSet()),
+        hasSpareReplica);
   }
 
   public boolean toleratesAnyRackLoss() {

@@ -415,7 +415,7 @@ class HdfsFileStoreIT extends FileStoreContract {
             if (isEachReplicaReadable(path)) {
               return true;
             }
-            assertThat(copier.replaceSegment(path).handle((unused, failure) -> true))
+            assertThat(copier.replaceSegment(path, () -> true).handle((unused, failure) -> true))
                 .succeedsWithin(TIMEOUT);
             return false;
           });

@@ -131,9 +131,13 @@ final class HdfsFixture implements AutoCloseable {
         ExtendedBlockId.fromExtendedBlock(getLastBlock(path).getBlock()));
   }
 
+  long getFileId(String path) throws IOException {
+    return inspector.getFileInfo(settings.get(HdfsSettings.ROOT) + path).getFileId();
+  }
+
   /** Returns the files of the segment at {@code path}, by the order of their nodes. */
   List<SegmentReplicaFile> findSegmentReplicas(String path) throws IOException {
-    long markerId = inspector.getFileInfo(settings.get(HdfsSettings.ROOT) + path).getFileId();
+    long markerId = getFileId(path);
     return SegmentReplicaFile.listReplicas(cluster.getNodes(Role.DATANODE)).stream()
         .filter(replica -> replica.name().markerId() == markerId)
         .toList();

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.froe.cli.cluster.Node;
+import io.froe.log.format.Chunks;
 import io.froe.protocol.SealedLog;
 import io.froe.runtime.Environment;
 import io.froe.runtime.filestore.LogReplica;
+import io.froe.runtime.filestore.PipelinedFile;
+import io.froe.runtime.filestore.Quorum;
 import io.froe.runtime.filestore.ReplicaLostException;
 import io.froe.runtime.process.Polling;
 import io.froe.testing.chaos.SegmentReplicaFile;
@@ -21,8 +24,11 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.AfterAll;
@@ -193,6 +199,33 @@ class LogServiceIT {
         TIMEOUT,
         () -> files.stream().noneMatch(file -> Files.exists(file.path())));
     assertThat(keptFiles).isNotEmpty().allMatch(file -> Files.exists(file.path()));
+  }
+
+  @Test
+  void publishesANewSegmentWithoutOneOfTheNodesOfItsMarker() throws IOException {
+    log.stopWriterTasks();
+    AtomicReference<PipelinedFile> segment = new AtomicReference<>();
+    Polling.waitUntil(
+        "a new segment has four nodes",
+        TIMEOUT,
+        () -> {
+          Optional.ofNullable(segment.get()).ifPresent(PipelinedFile::abort);
+          hdfs.store.delete("/segment");
+          segment.set(hdfs.store.createSegment("/segment", 1024, new Quorum(3, 4), Set.of()));
+          return segment.get().getPipelineNodes().size() == 4;
+        });
+    String firstEndpoint = segment.get().getPipelineNodes().iterator().next();
+    hdfs.killNodes(
+        nodes.stream().filter(node -> node.getEndpoint().equals(firstEndpoint)).toList());
+
+    segment.get().write(Chunks.addChecksums(new byte[512], 0), 0, 512);
+    segment.get().sync();
+    segment.get().abort();
+
+    assertThat(hdfs.store.listLogReplicas("/segment"))
+        .hasSize(3)
+        .extracting(LogReplica::getNodeName)
+        .doesNotContain(firstEndpoint);
   }
 
   @Test

@@ -69,6 +69,7 @@ class OldNameNodeDiskIT {
       for (int index = 0; index < 10; index++) {
         writeFile(hdfs, "/later-" + index);
       }
+      long lostFileId = hdfs.getFileId("/later-9");
       hdfs.killNodes(List.of(nameNode));
       FileUtils.deleteDirectory(nameNode.dataDirectory().toFile());
       Files.move(image, nameNode.dataDirectory());
@@ -88,6 +89,7 @@ class OldNameNodeDiskIT {
       earlierLog.assertRecovered(seal);
       assertThat(hdfs.store.exists("/later-0")).isFalse();
       CountingLog newLog = hdfs.startLog("/new");
+      assertThat(hdfs.getFileId("/new")).isGreaterThan(lostFileId);
       newLog.writeRecords(100);
       newLog.stopWriterTasks();
       hdfs.killNodes(List.of(nameNode));

@@ -2,6 +2,7 @@ package io.froe.testing.filestore;
 
 import static io.froe.testing.filestore.HdfsFixture.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.froe.cli.cluster.Node;
 import io.froe.runtime.Environment;
@@ -10,6 +11,7 @@ import io.froe.testing.chaos.SegmentReplicaFile;
 import io.froe.testing.cluster.StalledEditLogPlugin;
 import io.froe.testing.cluster.StalledLocalEditLogPlugin;
 import io.froe.testing.filestore.HdfsFixture.CountingLog;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -73,6 +75,22 @@ class SegmentDeletionIT {
     Polling.waitUntil("the rename is visible", TIMEOUT, () -> !hdfs.store.exists("/copy"));
     assertReplicasStay(replicas);
     assertThat(replacement).isNotDone();
+  }
+
+  @Test
+  void replacesOnlyAnExistingSegmentAndReplaysTheReplacement() throws IOException {
+    String path = writeSegment();
+    hdfs.store.createLogFile("/copy", 512, Set.of()).close();
+
+    assertThatThrownBy(() -> hdfs.store.replaceSegment(path + ".trimmed", "/copy"))
+        .isInstanceOf(FileNotFoundException.class);
+    hdfs.store.replaceSegment(path, "/copy");
+    hdfs.killNodes(List.of(nameNode));
+    hdfs.startNodes(List.of(nameNode));
+
+    assertThat(hdfs.store.exists("/copy")).isFalse();
+    assertThat(hdfs.store.exists(path + ".trimmed")).isFalse();
+    assertThat(hdfs.store.isSegment(path)).isFalse();
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.froe.protocol.DurabilityReport;
 import io.froe.protocol.ReplicaDeficit;
 import io.froe.protocol.VerificationReport;
 import io.froe.protocol.VerificationRequest;
+import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.StorePaths;
 import io.froe.simulation.Breakpoint;
 import io.froe.simulation.FileOperation;
@@ -156,6 +157,30 @@ final class ReplicaMonitorTest {
     awaitReplicas();
 
     assertThat(cluster.getHdfs().listFiles("/mirror/state-")).isNotEmpty().doesNotContain(path);
+  }
+
+  @Test
+  void replacesAClosedSegmentOfTheMirrorLog() throws IOException {
+    startCluster(builder.putSetting("log.file-size", "4KB"));
+    cluster.stallMirror();
+    for (int round = 0; round < 4; round++) {
+      cluster.getProcess(table.findOwner("row-0")).crash();
+      table.putRow("row-0", "value-" + round);
+      cluster.startStoppedNodes();
+      cluster.getAdmin().awaitRecoveriesRetired();
+    }
+    FileStore store = cluster.getHdfs().connectDirectly();
+    String path = cluster.getHdfs().listFiles("/mirror-log/").get(0);
+    assertThat(store.isFileClosed(path)).isTrue();
+    List<StorageNode> nodes = cluster.getHdfs().getReplicaNodes(path);
+    for (StorageNode node : nodes.subList(2, nodes.size())) {
+      node.destroyDisk();
+      node.restart();
+    }
+
+    assertThat(checkReplicas().getDeficitsList()).map(ReplicaDeficit::getPath).contains(path);
+    runForSeconds(5);
+    assertThat(store.isSegment(path)).isFalse();
   }
 
   @Test

@@ -11,6 +11,11 @@ import org.apache.hadoop.hdfs.util.RwLockMode;
 public final class RestoreMarker {
   private RestoreMarker() {}
 
+  /** Makes the next inode ID follow {@code lastId}. Any later creation makes that durable. */
+  public static void raiseLastInodeId(FSNamesystem namesystem, long lastId) {
+    namesystem.getFSDirectory().resetLastInodeIdWithoutChecking(lastId);
+  }
+
   /** Creates {@code path} if it is missing, and durably sets its modification time. */
   public static void writeMarker(FSNamesystem namesystem, String path, long timeMillis)
       throws IOException {
