@@ -1,9 +1,15 @@
-# On disks that are full to the last byte, no table can be deleted
+# On disks that were full to the last byte, no table could be deleted
 
-**Symptom.** Other programs fill the disks, so that fewer than three DataNodes have 8 MB. Once the catalog needs a new log file, as after a takeover, no table can be deleted until space is freed by hand.
+**Found by.** The check of [the catalog's margin](reservations-block-deletes.md).
 
-**Cause.** Files are deleted only after a durable catalog record has made them unreachable. [The margin](reservations-block-deletes.md) that a DataNode keeps for that record binds only Froe and HDFS.
+**Symptom.** Other programs filled the disks, so that fewer than three DataNodes had 8 MB. Once the catalog needed a new log file, as after a takeover, no table could be deleted until space was freed by hand.
 
-**Open.** A fix allocates the margin as a file on each disk, and releases it on demand.
+**Cause.** Files are deleted only after a durable catalog record has made them unreachable. The margin that a DataNode keeps for that record binds only Froe and HDFS.
 
-**Test.** `FileStoreWaitTest.deletesATableWhileAllDisksAreFull`, expected to fail.
+**Fix.** Each volume has the file `froe-catalog-reserve` of 16 MB, which counts as the catalog's space. A full volume deletes it when it admits a catalog segment or a small block, and writes it again once the margin is free.
+
+**Test.** `CatalogReserveTest`, and `FileStoreWaitTest.deletesATableWithOnlyTheSpaceOfTheCatalogsReserve`. They replace an expected failure, because a simulated disk has no `CatalogReserve`.
+
+**Cost.** 16 MB of each volume. Earlier releases ignore the file.
+
+**Limit.** A program that is still writing can take the released space first. A disk that fills within 10 s of its DataNode's first start has no such file.

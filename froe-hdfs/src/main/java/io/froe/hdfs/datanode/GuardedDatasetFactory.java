@@ -47,9 +47,9 @@ public final class GuardedDatasetFactory extends FsDatasetSpi.Factory<FsDatasetS
     deleter.startDeleting();
     AbandonedReplicaReporter reporter = new AbandonedReplicaReporter(dataNode, dataset);
     reporter.startReporting();
+    CatalogReserve reserve = new CatalogReserve(configuration);
+    reserve.startAllocating(dataset);
     return DATASET_OVERRIDES.createProxy(
-        dataset,
-        new GuardedDataset(
-            dataset, fence, delayMonitor, reporter, deleter, new CatalogReserve(configuration)));
+        dataset, new GuardedDataset(dataset, fence, delayMonitor, reporter, deleter, reserve));
   }
 }

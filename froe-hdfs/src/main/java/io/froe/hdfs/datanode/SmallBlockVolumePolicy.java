@@ -28,6 +28,7 @@ public final class SmallBlockVolumePolicy<V extends FsVolumeSpi>
       for (V volume : volumes) {
         if (blockSize <= HdfsFileStore.CATALOG_BLOCK_SIZE
             && reserve.getCatalogBytes(volume) >= blockSize) {
+          reserve.releaseFileIfFull(volume);
           return volume;
         }
       }

@@ -59,6 +59,7 @@ final class VolumeSegmentDisk extends LocalSegmentDisk {
 
   @Override
   public void reserveSpace(long byteCount) {
+    reserve.releaseFileIfFull(volume);
     volume.reserveSpaceForReplica(byteCount);
   }
 
