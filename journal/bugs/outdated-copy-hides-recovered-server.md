@@ -13,10 +13,10 @@
 - Otherwise the restore reads them, and reports those with an epoch that the catalog has not assigned. To report all would make most restores of an intact mirror under load claim a loss. An unreadable one is kept but not reported, since an interrupted flush leaves such files.
 - Files that an earlier restore has moved count too.
 
-**Limit.** The report still rests on files. Lost edits of which no log and no data file remains, such as deletions that a compaction has reduced to nothing, show only if a known file or log is missing. No test covers that case.
+**Second fix.** That report still rested on files, so a loss that left none, such as a new table, showed `keeps_all_edits: true`. An earlier attempt looked only for lost edits, found a trace in five scenarios, and was not kept. The restore now reports a problem whenever `/mirror` itself lacks the name of the last file: neither a copy nor the mirror's log proves where the catalog ended.
 
-**Test.** `CatalogRestoreTest.reportsAndKeepsTheRecoveredWritesOfAnUnknownServer` and `keepsAnUnreadableUnknownFileAndReportsItOnlyWithoutTheMirror`.
+**Test.** `CatalogRestoreTest.reportsAndKeepsTheRecoveredWritesOfAnUnknownServer`, `keepsAnUnreadableUnknownFileAndReportsItOnlyWithoutTheMirror` and `reportsALossOfWhichNoFileRemains`; `ChangeRecoveryTest.continuesAfterACatalogRestoreUnlessThatMayLoseEdits`.
 
-**Cost.** A restore from a current copy prints `keeps_all_edits: false` if a flush or compaction was running. A restore from the mirror reads the unknown files in full. They take space until the operator deletes them.
+**Cost.** A restore from a current copy prints `keeps_all_edits: false` too, and change readers then get `DATA_LOSS`. A restore from the mirror reads the unknown files in full. They take space until the operator deletes them.
 
-**Attempt on that limit.** A restore from a copy was made to report `unknown` unless a file showed a loss. In five simulated scenarios the unchanged restore already found a trace of the loss, so no test showed the bug, and the change was not kept.
+**Limit.** If only the mirror's last files are deleted, and no newer copy is passed, the loss shows only by the files that it left.

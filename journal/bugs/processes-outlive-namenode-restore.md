@@ -12,4 +12,4 @@
 
 **Cost.** One more read from the NameNode each time a standby follows the catalog, and two in a takeover.
 
-**Limit.** By reading: a later `catalog restore` from a copy that predates the repair lowers the term again, so clients then need a restart.
+**A later catalog restore** from a copy that predates the repair lowered the term again, so clients needed a restart. Its term now exceeds the repair's time too (`clientFollowsACatalogRestoreFromBeforeTheOldDisk`).

@@ -6,10 +6,10 @@
 
 **Cause.** Until a651c4ee, the log was deleted once the mirror had caught up. Now its open file keeps the state. A restore accepts a logged state that is not older than the mirror's last file, which is true of any state if there is no file.
 
-**Fix.** `MirrorDirectory.loadCatalog` reports a problem that names `--copy` if it uses a logged state and neither the mirror nor a copy has a finished file. `keeps_all_edits` is then false, and unreferenced data files go to `lost+found`, so a repeat with a copy can take them back.
+**Fix.** The log's end mark is deleted when the mirror passes the log. Without a file of the mirror or a copy, a restore refuses a logged state unless its records reach such a mark, and names `--copy`.
 
-Two other options depend on a deletion in the background, which can fail while the mirror advances: removing the superseded state, and trusting a state whose log has an end mark.
+That deletion runs in the background and can fail, so the mark is no proof. Every restore whose last file is not in `/mirror` [reports a problem](outdated-copy-hides-recovered-server.md). A first fix only warned, and an old `--copy` suppressed its warning.
 
-**Test.** `CatalogRestoreTest.reportsALostMirrorWhoseLogHasASupersededState`.
+**Test.** `CatalogRestoreTest.refusesALostMirrorWhoseLogHasASupersededState`.
 
-**Cost.** If the mirror has never had a file, a restore reports this problem although the log is complete.
+**Cost.** If the mirror has never had a file, a restore reports that problem although the log is complete.

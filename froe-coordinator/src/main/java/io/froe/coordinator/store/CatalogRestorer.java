@@ -1,7 +1,10 @@
 package io.froe.coordinator.store;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
+import com.google.common.primitives.Longs;
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogServer;
 import io.froe.coordinator.catalog.CatalogSnapshot;
@@ -90,8 +93,7 @@ public final class CatalogRestorer {
     lostEdits.scanLogs(environment, executor, catalog);
     Set<Long> reportedIncarnations = checkLogStarts(catalog, problems);
     Set<String> unknownFiles =
-        checkUnknownFiles(
-            catalog, snapshot.header().getNextEpoch(), reportedIncarnations, problems);
+        checkMirrorEnd(catalog, snapshot.header().getNextEpoch(), reportedIncarnations, problems);
     Set<String> storedFiles = listDataFiles("");
     Map<String, Long> lengthsByPath = new TreeMap<>();
     Set<String> referencedFiles = lengthsByPath.keySet();
@@ -165,8 +167,11 @@ public final class CatalogRestorer {
   private void writeCatalog(Plan plan) throws IOException {
     long mirrorTerm = plan.mirror.header().getVersion().getTerm();
     long lastIncarnation = mirror.findLastIncarnation();
+    // After a NameNode's start on an old disk, terms continue from that time in seconds.
+    long restoreSeconds = MILLISECONDS.toSeconds(fileStore.getRestoreId());
+    long lastTerm = restoreSeconds == 0 ? 0 : restoreSeconds + CatalogSnapshot.SKIPPED_ID_COUNT;
     long restoreCount =
-        allocateRestoreNumber(Math.max(mirrorTerm, lastIncarnation))
+        allocateRestoreNumber(Longs.max(mirrorTerm, lastTerm, lastIncarnation))
             - mirrorTerm / CatalogSnapshot.SKIPPED_ID_COUNT;
     CatalogSnapshot snapshot =
         plan.mirror.skipLostRecords(
@@ -259,10 +264,11 @@ public final class CatalogRestorer {
   }
 
   /**
-   * Returns the paths of the {@link UnknownDataFiles}. They are the only trace of a server that
-   * joined after {@code catalog}, and whose log was recovered by another server and then deleted.
+   * Reports whether records may follow {@code catalog}, and returns the paths of the {@link
+   * UnknownDataFiles}. They are the only trace of a server that joined after it, and whose log was
+   * recovered by another server and then deleted.
    */
-  private Set<String> checkUnknownFiles(
+  private Set<String> checkMirrorEnd(
       Catalog catalog, long firstLostEpoch, Set<Long> reportedIncarnations, Set<String> problems)
       throws IOException {
     UnknownDataFiles files =
@@ -271,12 +277,13 @@ public final class CatalogRestorer {
             catalog,
             Iterables.concat(List.of(""), listEvidenceDirectories()),
             reportedIncarnations);
-    if (new MirrorDirectory(fileStore).findLastCompleteIndex()
-            >= Math.min(catalog.getIndex(), mirror.findLastCompleteIndex())
-        || new MirrorLogs(fileStore).findLastIndex() >= catalog.getIndex()) {
+    if (mirror.hasProvedEnd()) {
       files.scanFiles(environment, executor, firstLostEpoch, problems::add);
     } else {
-      // Neither assignments nor deletions wait for a local copy.
+      problems.add(
+          ("directory=%s lacks its last files, so nothing proves that no change or edit followed"
+                  + " mirror_index=%d; pass each coordinator's copy with --copy")
+              .formatted(MirrorDirectory.ROOT, catalog.getIndex()));
       for (String path : files.getPaths()) {
         problems.add(
             "file=%s is unknown to the copy, so it may hold lost edits that were flushed after mirror_index"

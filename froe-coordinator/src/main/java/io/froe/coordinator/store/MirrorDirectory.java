@@ -90,6 +90,15 @@ public final class MirrorDirectory {
     return parseIndex(names.get(0));
   }
 
+  /**
+   * Returns whether the file store names the last file, which proves that no confirmed change
+   * follows it. No change waits for a local copy, and a log has only some of the records.
+   */
+  boolean hasProvedEnd() throws IOException {
+    long storedIndex = new MirrorDirectory(fileStore).findLastCompleteIndex();
+    return storedIndex > 0 && storedIndex >= findLastCompleteIndex();
+  }
+
   /** Returns whether a finished file has the record {@code index} or a later one. */
   boolean hasRecord(long index) throws IOException {
     return listNames().stream().anyMatch(name -> isComplete(name) && parseIndex(name) >= index);
@@ -120,12 +129,11 @@ public final class MirrorDirectory {
         content.loadState().filter(logged -> logged.getIndex() >= lastFileIndex).orElse(null);
     if (catalog == null) {
       catalog = content.applyRecords(loadFiles(onProblem));
-    } else if (lastFileIndex == 0) {
-      // A log keeps a superseded state, and its end mark can also outlast the mirror's stall.
-      onProblem.accept(
-          ("directory=%s has no copy of the catalog, and its log ends at index=%d, so later"
-                  + " confirmed changes may be lost; pass a coordinator's copy with --copy")
-              .formatted(ROOT, catalog.getIndex()));
+    } else if (lastFileIndex == 0
+        && (lastLoggedIndex == 0 || lastLoggedIndex > catalog.getIndex())) {
+      // A log's end mark is deleted when the mirror passes it, and a gap also shows a lost file.
+      throw createMissingStateError(
+          " (its log has a superseded state at index=" + catalog.getIndex() + ")");
     }
     if (catalog.getIndex() < lastLoggedIndex) {
       onProblem.accept(
@@ -195,7 +203,11 @@ public final class MirrorDirectory {
         onProblem.accept("the mirror is unreadable at index=" + index + cause);
       }
     }
-    throw new FileNotFoundException(
+    throw createMissingStateError(cause);
+  }
+
+  private static FileNotFoundException createMissingStateError(String cause) {
+    return new FileNotFoundException(
         "directory="
             + ROOT
             + " has no copy of the catalog"

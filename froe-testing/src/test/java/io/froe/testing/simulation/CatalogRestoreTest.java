@@ -58,6 +58,8 @@ final class CatalogRestoreTest {
   private SimulatedTable table;
   private int toolCount;
 
+  private static final String UNPROVED_END = "nothing proves";
+
   @BeforeEach
   void writeTable() throws IOException {
     startCluster(/* usesSegments= */ true);
@@ -227,7 +229,10 @@ final class CatalogRestoreTest {
     // As a coordinator that restarts after the loss does.
     new LocalMirror(directory.resolve("second")).updateFrom(store);
 
-    assertThat(restoreCatalog(first, second).keepsAllEdits()).isTrue();
+    assertThat(restoreCatalog(first, second).problems())
+        .singleElement()
+        .asString()
+        .contains(UNPROVED_END);
     table.verifyRowsAcrossPowerLoss();
   }
 
@@ -463,7 +468,9 @@ final class CatalogRestoreTest {
   }
 
   @Test
-  void reportsALostMirrorWhoseLogHasASupersededState(@TempDir Path directory) throws IOException {
+  void refusesALostMirrorWhoseLogHasASupersededState(@TempDir Path directory) throws IOException {
+    LocalMirror oldCopy = new LocalMirror(directory.resolve("old"));
+    oldCopy.updateFrom(store);
     stopNodes();
     Cancellable stall = cluster.stallMirror();
     runRestore("/lost+found/1");
@@ -477,20 +484,32 @@ final class CatalogRestoreTest {
     stall.cancel();
     SimulatedTable lastTable = cluster.createTable();
     simulation.runFor(Duration.ofSeconds(1));
-    LocalMirror copy = new LocalMirror(directory);
+    LocalMirror copy = new LocalMirror(directory.resolve("new"));
     copy.updateFrom(store);
     stopNodes();
     store.delete("/catalog");
     store.delete("/mirror");
 
-    CatalogRestorer.Plan plan = runRestore("/lost+found/2");
+    assertThatThrownBy(() -> runRestore("/lost+found/2"))
+        .hasMessageContainingAll("/mirror", "--copy");
 
-    assertThat(plan.problems()).singleElement().asString().contains("/mirror", "--copy");
-    assertThat(plan.keepsAllEdits()).isFalse();
-    assertThat(restoreCatalog(copy).problems()).noneMatch(problem -> problem.contains("--copy"));
+    assertThat(runRestorer(CatalogRestorer::planRestore, oldCopy).problems())
+        .anyMatch(problem -> problem.contains(UNPROVED_END));
+    restoreCatalog(copy);
     table.verifyRows();
     lastTable.putRow("row", "value");
     lastTable.verifyRows();
+  }
+
+  @Test
+  void reportsALossOfWhichNoFileRemains(@TempDir Path directory) throws IOException {
+    LocalMirror copy = new LocalMirror(directory);
+    copy.updateFrom(store);
+    cluster.createTable();
+    stopNodes();
+    store.delete("/mirror");
+
+    assertThat(restoreCatalog(copy).keepsAllEdits()).isFalse();
   }
 
   @Test
@@ -740,6 +759,7 @@ final class CatalogRestoreTest {
     LocalMirror copy = createCopyThatLacksARetiredServer(directory);
 
     assertThat(restoreCatalog(copy).problems())
+        .filteredOn(problem -> !problem.contains(UNPROVED_END))
         .singleElement()
         .asString()
         .contains("incarnation=4");
@@ -781,7 +801,12 @@ final class CatalogRestoreTest {
     List<String> problems = runRestore("/lost+found/1", copies).problems();
 
     assertThat(recoveredFiles).hasSize(1);
-    assertThat(problems).singleElement().asString().contains(recoveredFiles.get(0));
+    assertThat(problems).hasSize(usesCopy ? 2 : 1);
+    assertThat(problems)
+        .filteredOn(problem -> !problem.contains(UNPROVED_END))
+        .singleElement()
+        .asString()
+        .contains(recoveredFiles.get(0));
     assertThat(restoreCatalog(copies).problems()).isEqualTo(problems);
     assertThat(store.exists("/lost+found/1" + recoveredFiles.get(0))).isTrue();
   }
@@ -802,7 +827,8 @@ final class CatalogRestoreTest {
     assertThat(runRestore("/lost+found/1", copy).keepsAllEdits()).isTrue();
     assertThat(store.exists("/lost+found/1" + path)).isTrue();
     store.delete("/mirror");
-    assertThat(runRestore("/lost+found/2", copy).keepsAllEdits()).isFalse();
+    assertThat(runRestore("/lost+found/2", copy).problems())
+        .anyMatch(problem -> problem.contains(path));
   }
 
   private Cancellable failMirrorLogs() {
@@ -923,9 +949,10 @@ final class CatalogRestoreTest {
     }
     List<String> files = cluster.getHdfs().listFiles("/");
 
-    assertThat(runRestorer(CatalogRestorer::planRestore, copy).problems()).isEmpty();
+    List<String> problems = runRestorer(CatalogRestorer::planRestore, copy).problems();
+    assertThat(problems).singleElement().asString().contains(UNPROVED_END);
     assertThat(cluster.getHdfs().listFiles("/")).isEqualTo(files);
-    assertThat(restoreCatalog(copy).problems()).isEmpty();
+    assertThat(restoreCatalog(copy).problems()).isEqualTo(problems);
     table.verifyRowsAcrossPowerLoss();
   }
 

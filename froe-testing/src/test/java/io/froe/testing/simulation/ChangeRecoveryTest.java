@@ -43,7 +43,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A range's changes survive each kind of recovery, or else their reader gets an error. */
@@ -474,9 +473,9 @@ class ChangeRecoveryTest extends StandbyTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
+  @CsvSource({"false, false", "true, false", "true, true"})
   void continuesAfterACatalogRestoreUnlessThatMayLoseEdits(
-      boolean losesMirror, @TempDir Path directory) throws IOException {
+      boolean losesMirror, boolean losesMirrorLog, @TempDir Path directory) throws IOException {
     startWithStream(createBuilder());
     FileStore store = cluster.getHdfs().connectDirectly();
     LocalMirror copy = new LocalMirror(directory);
@@ -487,6 +486,8 @@ class ChangeRecoveryTest extends StandbyTestBase {
     cluster.getNodeNames().forEach(name -> cluster.getProcess(name).crash());
     if (losesMirror) {
       store.delete("/mirror");
+    }
+    if (losesMirrorLog) {
       store.delete("/mirror-log");
     }
 

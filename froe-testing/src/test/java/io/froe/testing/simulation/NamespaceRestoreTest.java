@@ -3,6 +3,7 @@ package io.froe.testing.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import io.froe.coordinator.store.CatalogRestorer;
 import io.froe.coordinator.store.CatalogStore;
 import io.froe.coordinator.store.LocalMirror;
 import io.froe.runtime.filestore.FileStore;
@@ -10,6 +11,7 @@ import io.froe.simulation.SimulatedProcess;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -74,6 +76,30 @@ final class NamespaceRestoreTest {
         .isGreaterThan(lostTerm);
     table.putRows("row", 5);
     table.verifyRows();
+  }
+
+  @Test
+  void clientFollowsACatalogRestoreFromBeforeTheOldDisk(@TempDir Path directory)
+      throws IOException {
+    FileStore store = cluster.getHdfs().connectDirectly();
+    LocalMirror copy = new LocalMirror(directory);
+    copy.updateFrom(store);
+    restoreDisk();
+    cluster.startStoppedNodes();
+    cluster.getSimulation().runFor(Duration.ofSeconds(60));
+    long lostTerm = cluster.getClient().getRoutingTable().getVersion().getTerm();
+    cluster.getNodeNames().forEach(name -> cluster.getProcess(name).crash());
+    store.delete("/mirror");
+    store.delete("/mirror-log");
+    SimulatedProcess tool = cluster.getSimulation().createProcess("tool");
+
+    new CatalogRestorer(tool, cluster.getHdfs().connect(tool), List.of(copy))
+        .restoreCatalog("/evidence");
+    cluster.startStoppedNodes();
+    cluster.getSimulation().runFor(Duration.ofSeconds(60));
+
+    assertThat(cluster.getClient().getRoutingTable().getVersion().getTerm())
+        .isGreaterThan(lostTerm);
   }
 
   @Test
