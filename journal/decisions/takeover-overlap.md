@@ -35,7 +35,7 @@ The file store admits one coordinator for each term, so model B has no election 
 
 - **No cycle.** The evidence is that of `FailoverPolicy`, which needs a leader whose port was once open. A replaced leader that returns as a standby has never seen that across a lasting partition. A fenced coordinator retries only with a ZooKeeper session.
 - **One standby only.** Two would fence each other, and ZooKeeper might then elect the loser. Each candidate has an ephemeral node, and a standby leads early only if it saw no third one within the last session timeout. One of an earlier release has no node, and can cost one more takeover.
-- **If the leader returns** before ZooKeeper does, the standby gives up, and the leader takes over again. That costs one takeover.
+- **If the leader returns** before ZooKeeper does, the leader [leaves the election to the standby](../bugs/bypass-causes-takeover-cycle.md), which stays active.
 - **Only for silence.** After an exit, ZooKeeper's servers and clients get resets, and are fast.
 
 ## Not built
@@ -50,4 +50,3 @@ The file store admits one coordinator for each term, so model B has no election 
 
 - The NameNode's transition, 0.7 to 1.0 s on 80 servers, is the longest step. Nothing of the takeover can precede it.
 - A new log file is about 8 successive calls.
-- The catalog's directory check is two calls and is valid for 2 s, so it cannot sync while each NameNode call takes over 1 s.

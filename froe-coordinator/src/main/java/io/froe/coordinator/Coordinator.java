@@ -40,7 +40,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The election says only who should take over (I1). A term ends when a successor fences its log,
  * not when the election is lost, so an outage of the lock service leaves the coordinator active. A
- * fenced coordinator becomes a standby, and takes over again if it is the elected one.
+ * fenced coordinator becomes a standby, and takes over again if no other takes the election.
  *
  * <p>Its state is confined to the event thread, except for the volatile fields.
  */
@@ -89,6 +89,7 @@ public final class Coordinator {
   private volatile boolean isElected;
   // From the start of a takeover to the end of its term.
   private volatile boolean hasTerm;
+  private volatile boolean hasMetRival;
   private volatile Optional<ActiveTerm> activeTerm = Optional.empty();
   private volatile Optional<IOException> takeoverFailure = Optional.empty();
 
@@ -193,7 +194,7 @@ public final class Coordinator {
             eventThread.execute(
                 () -> {
                   isElected = hasLeadership;
-                  startTakeoverIfElected();
+                  startTakeoverIfElected(/* isRetry= */ false);
                 }));
     scheduleMirrorCheck();
     scheduleFollow();
@@ -277,7 +278,8 @@ public final class Coordinator {
   }
 
   private static boolean isMirrorOverdue(ActiveTerm term) {
-    return term.admin().log().getMirrorStallDuration().compareTo(MIRROR_STALL_TIMEOUT) >= 0;
+    Duration stall = term.health().subtractSharedStall(term.admin().log().getMirrorStallDuration());
+    return stall.compareTo(MIRROR_STALL_TIMEOUT) >= 0;
   }
 
   private void scheduleMirrorCheck() {
@@ -309,29 +311,31 @@ public final class Coordinator {
     lockView = lockView.withHolders(holders, environment.getMonotonicNanos());
   }
 
-  private void startTakeoverIfElected() {
+  private void startTakeoverIfElected(boolean isRetry) {
     if (isElected && !hasTerm) {
       hasTerm = true;
+      hasMetRival = false;
       EventLoop loop = new EventLoop(environment, eventThread);
       loop.addStopListener(this::endTerm);
       // The predecessor's rack may be silent. Finding that overlaps the NameNode's failover.
       storeCheckThread.execute(process.fileStore()::probeStorageNodes);
-      takeoverThread.execute(() -> takeOver(loop));
+      takeoverThread.execute(() -> takeOver(loop, isRetry));
     }
   }
 
-  private void takeOver(EventLoop loop) {
+  private void takeOver(EventLoop loop, boolean isRetry) {
     long startNanos = environment.getMonotonicNanos();
     try {
       CatalogLog log =
           store.takeOver(
-              loop, () -> isElected, transport::setClusterId, this::reportTakeoverFailure);
+              loop, () -> isElected, isRetry, transport::setClusterId, this::reportTakeoverFailure);
       loop.execute(() -> activateTerm(log, startNanos));
     } catch (UnsupportedVersionException e) {
       environment.halt(String.valueOf(e.getMessage()), null);
     } catch (IOException e) {
       environment.reachProbe("coordinator.takeover-failed");
       reportTakeoverFailure(e);
+      hasMetRival = e instanceof CatalogStore.RivalTakeoverException;
       if (e instanceof CatalogStore.ForeignClusterException) {
         lockService.yieldLeadership();
       }
@@ -378,39 +382,71 @@ public final class Coordinator {
       environment.reachProbe("coordinator.superseded");
       logger.warn("Another coordinator has taken over; continuing as a standby");
     }
-    scheduleTakeover(wasActive);
+    scheduleTakeover(/* hasRival= */ wasActive || hasMetRival);
   }
 
   /**
    * Waits for a session with the lock service and then a moment, so that the notice of a lost
-   * election arrives before a takeover that it would undo. If {@code wasActive}, it also waits for
-   * an answer of the lock service: while that hangs, the successor may be elected too.
+   * election arrives before a takeover that it would undo. If {@code hasRival}, it also waits for
+   * an answer of the lock service: while that hangs, the rival may be elected too.
    */
-  private void scheduleTakeover(boolean wasActive) {
+  private void scheduleTakeover(boolean hasRival) {
     if (!reachesLockService()) {
       environment.schedule(
-          TAKEOVER_RETRY_DELAY, () -> eventThread.execute(() -> scheduleTakeover(wasActive)));
-      return;
+          TAKEOVER_RETRY_DELAY, () -> eventThread.execute(() -> scheduleTakeover(hasRival)));
+    } else if (hasRival) {
+      CompletableFuture<Void> refresh = lockService.refreshElection();
+      waitWhileElected(
+          refresh,
+          getSessionTimeout().plus(ELECTION_REFRESH_MARGIN),
+          () -> offerElection(refresh.isDone()));
+    } else {
+      waitWhileElected(
+          CompletableFuture.completedFuture(null),
+          Duration.ZERO,
+          () -> resumeTakeovers(/* isRetry= */ isElected));
     }
-    scheduleRefreshCheck(
-        wasActive ? lockService.refreshElection() : CompletableFuture.completedFuture(null),
-        process.settings().get(RuntimeSettings.LOCK_SESSION_TIMEOUT).plus(ELECTION_REFRESH_MARGIN));
   }
 
-  /** Takes over without {@code refresh} after {@code timeout}, as the successor may have failed. */
-  private void scheduleRefreshCheck(CompletableFuture<Void> refresh, Duration timeout) {
+  /**
+   * A rival that has led without the lock service stays active when its evidence ends, so it gets
+   * the election instead of another takeover. One that does not take it may have failed.
+   */
+  private void offerElection(boolean isRefreshed) {
+    if (isElected && isRefreshed) {
+      environment.reachProbe("coordinator.election-offered");
+      lockService.yieldLeadership();
+      waitWhileElected(
+          new CompletableFuture<>(),
+          getSessionTimeout(),
+          () -> resumeTakeovers(/* isRetry= */ false));
+    } else {
+      resumeTakeovers(/* isRetry= */ false);
+    }
+  }
+
+  private void resumeTakeovers(boolean isRetry) {
+    hasTerm = false;
+    startTakeoverIfElected(isRetry);
+  }
+
+  private Duration getSessionTimeout() {
+    return process.settings().get(RuntimeSettings.LOCK_SESSION_TIMEOUT);
+  }
+
+  /** Runs {@code action} after {@code end}, the loss of the election, or {@code timeout}. */
+  private void waitWhileElected(CompletableFuture<Void> end, Duration timeout, Runnable action) {
     environment.schedule(
         TAKEOVER_RETRY_DELAY,
         () -> {
-          // Read here, so that the refresh's update of `isElected` precedes the task below.
-          boolean isRefreshed = refresh.isDone();
+          // Read here, so that a refresh's update of `isElected` precedes the task below.
+          boolean hasEnded = end.isDone();
           eventThread.execute(
               () -> {
-                if (isRefreshed || !isElected || timeout.isNegative()) {
-                  hasTerm = false;
-                  startTakeoverIfElected();
+                if (hasEnded || !isElected || timeout.isNegative()) {
+                  action.run();
                 } else {
-                  scheduleRefreshCheck(refresh, timeout.minus(TAKEOVER_RETRY_DELAY));
+                  waitWhileElected(end, timeout.minus(TAKEOVER_RETRY_DELAY), action);
                 }
               });
         });

@@ -1,6 +1,7 @@
 package io.froe.coordinator.health;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.net.HostAndPort;
 import io.froe.coordinator.assignment.Balancer;
@@ -78,6 +79,7 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
   private final Balancer balancer;
   private final LoadTracker loads;
   private final HealthView view;
+  private final SharedStalls sharedStalls;
   private final ExitDetector exitDetector;
   private final Timer hostSilences;
   private final Timer processSilences;
@@ -117,6 +119,10 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
             context.settings,
             incarnation -> !catalog.getServer(incarnation).getRangeIds().isEmpty(),
             environment.getMonotonicNanos());
+    sharedStalls =
+        new SharedStalls(
+            context.settings.get(LivenessSettings.UNRESPONSIVE_TIMEOUT),
+            environment.getMonotonicNanos());
     MeterRegistry registry = environment.getMeterRegistry();
     hostSilences = registry.timer("froe.health.silence", "of", "host");
     processSilences = registry.timer("froe.health.silence", "of", "process");
@@ -144,14 +150,20 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
 
   /**
    * Returns whether the fault is likely this coordinator's own: for the whole timeout, its log has
-   * not synced, most servers have held their locks without reaching it, or most have reached it
-   * without receiving its messages.
+   * not synced or reached a NameNode while those of the servers have, most servers have held their
+   * locks without reaching it, or most have reached it without receiving its messages.
    */
   public boolean isCutOff() {
     Duration timeout = context.settings.get(LivenessSettings.UNRESPONSIVE_TIMEOUT);
-    return log.getStallDuration().compareTo(timeout) >= 0
+    Duration stall = Comparators.max(log.getStallDuration(), log.getNameNodeSilence());
+    return subtractSharedStall(stall).compareTo(timeout) >= 0
         || view.isCoordinatorCutOff(context.lockView.get(), environment.getMonotonicNanos())
         || deliveries.isMajorityStalled(view.getServerCount(), timeout);
+  }
+
+  /** Returns the part of this coordinator's {@code stall} that a successor would not have. */
+  public Duration subtractSharedStall(Duration stall) {
+    return sharedStalls.subtractSharedPart(stall);
   }
 
   /** Returns the suspect and the evicted nodes of {@code role}. */
@@ -290,6 +302,7 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
             environment.getMonotonicNanos());
     if (hasRoundEnded) {
       badRoundCounts.record(view.getMaxBadRoundCount());
+      sharedStalls.addSample(view.computeMedianStallMillis(), environment.getMonotonicNanos());
       startTrialFile();
       deliveries.findServerFaults(view.getServerCount()).forEach(view::recordDeliveryStall);
     }

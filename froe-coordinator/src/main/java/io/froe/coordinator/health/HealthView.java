@@ -232,6 +232,17 @@ final class HealthView {
     return silenceRules.isCoordinatorCutOff(locks, now);
   }
 
+  /** Returns the stall that most of the servers which have reached this term report, or 0. */
+  long computeMedianStallMillis() {
+    long[] stallMillis =
+        serversByIncarnation.values().stream()
+            .filter(server -> server.lastHeartbeatNanos != null)
+            .mapToLong(ObservedServer::getStallMillis)
+            .sorted()
+            .toArray();
+    return stallMillis.length == 0 ? 0 : stallMillis[(stallMillis.length - 1) / 2];
+  }
+
   /** Returns none while the evicted servers outnumber the others, which could not do their work. */
   Set<Long> getEvictedIncarnations() {
     if (historiesByNode.values().stream().noneMatch(NodeHistory::isEvicted)) {

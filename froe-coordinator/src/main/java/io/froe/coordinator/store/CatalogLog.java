@@ -90,6 +90,11 @@ public final class CatalogLog {
     return writer.getStallDuration();
   }
 
+  /** Returns by how much the answer to the log's directory check is overdue. */
+  public Duration getNameNodeSilence() {
+    return writer.getNameNodeSilence();
+  }
+
   /** See {@link LogWriter#setUnhealthyNodes}. */
   public void setUnhealthyNodes(Set<String> nodes) {
     writer.setUnhealthyNodes(nodes);

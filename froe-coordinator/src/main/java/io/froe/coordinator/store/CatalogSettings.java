@@ -30,7 +30,7 @@ public final class CatalogSettings {
   public static final Setting<Duration> DIRECTORY_CHECK_VALIDITY =
       Setting.defineDuration(
           "catalog.directory-check-validity",
-          "2s",
+          "20s",
           "Upper limit on log.directory-check-validity for the catalog's log.");
 
   public static final Setting<Long> COORDINATOR_MEMORY =
@@ -83,9 +83,9 @@ public final class CatalogSettings {
   }
 
   /**
-   * Returns the settings for writing and sealing the catalog's log. A server's validity outlasts a
-   * NameNode failover so that requests continue. No request waits for the catalog, and what does
-   * wait for it needs the NameNode too, so its validity is short, and so is a takeover.
+   * Returns the settings for writing and sealing the catalog's log. Its validity must exceed two
+   * directory checks on a slow NameNode, and stay within the limit that needs no record. A takeover
+   * fences the log on its DataNodes, and does not wait for that validity.
    */
   static Settings createLogSettings(Settings settings) {
     Duration validity =

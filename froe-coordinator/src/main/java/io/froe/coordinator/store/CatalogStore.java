@@ -64,6 +64,13 @@ public final class CatalogStore {
     }
   }
 
+  /** Another coordinator has started a takeover since this one's last failed. */
+  public static final class RivalTakeoverException extends IOException {
+    private RivalTakeoverException(CatalogDirectory directory) {
+      super("another coordinator has renamed the catalog to directory=" + directory.path());
+    }
+  }
+
   /** The newest snapshot's header, and a catalog that has at least its records. */
   private record LoadedSnapshot(SnapshotHeader header, Catalog catalog) {}
 
@@ -88,6 +95,9 @@ public final class CatalogStore {
   // Confined to the takeover.
   private long lastRestoreId;
   private boolean hasLoadFailed;
+  private boolean hasTakeoverFailed;
+  // The source and the target of the last attempt's rename.
+  private Set<String> attemptedPaths = Set.of();
 
   public CatalogStore(
       Environment environment,
@@ -123,16 +133,21 @@ public final class CatalogStore {
    * Starts the next term, and returns once its first record is durable. {@code loop} is stopped
    * when a successor fences the term; if this method throws, the caller stops it.
    *
+   * @param isRetry whether the election is unconfirmed since the last attempt, which has failed
    * @param onClusterId gets the ID of the cluster in this file store
    * @param onUnreadableFile gets the cause while the takeover waits for a file
    */
   public CatalogLog takeOver(
       EventLoop loop,
       BooleanSupplier isElected,
+      boolean isRetry,
       Consumer<String> onClusterId,
       Consumer<IOException> onUnreadableFile)
       throws IOException {
     long startNanos = environment.getMonotonicNanos();
+    if (!isRetry) {
+      attemptedPaths = Set.of();
+    }
     CompletableFuture<String> clusterId = startRead(this::loadClusterId);
     RootState root = readRoot();
     onClusterId.accept(environment.await(clusterId));
@@ -150,11 +165,15 @@ public final class CatalogStore {
     if (!isElected.getAsBoolean()) {
       throw new IOException("another coordinator was elected while the file store did not answer");
     }
+    if (!attemptedPaths.isEmpty() && !attemptedPaths.contains(previous.path())) {
+      throw new RivalTakeoverException(previous);
+    }
     // Clients ignore routes of a term below one that they have seen, which a restore may have lost.
     long term = Math.max(previous.term(), MILLISECONDS.toSeconds(restoreId)) + 1;
     CatalogDirectory directory =
         new CatalogDirectory(
             term, ROOT + "/" + CatalogDirectory.createName(term, environment.nextRandomLong()));
+    attemptedPaths = Set.of(previous.path(), directory.path());
     CompletableFuture<Void> mayStageLog = new CompletableFuture<>();
     CompletableFuture<Void> isRenamed = new CompletableFuture<>();
     CompletableFuture<LogWriter> newWriter =
@@ -168,7 +187,10 @@ public final class CatalogStore {
     loop.addStopListener(() -> newWriter.thenAccept(LogWriter::close));
     MirrorWriter mirror =
         new MirrorWriter(environment, settings, fileStore, mirrorExecutor, directory);
-    mayStageLog.runAfterBoth(isRenamed, () -> mirror.openLog(loop));
+    // Otherwise the term opens it, so that no retry leaves one more log for the next to list.
+    if (!hasTakeoverFailed) {
+      mayStageLog.runAfterBoth(isRenamed, () -> mirror.openLog(loop));
+    }
     // Creation overlaps the load, unless each retry would leave one more empty log to seal.
     if (!hasLoadFailed) {
       mayStageLog.complete(null);
@@ -176,6 +198,7 @@ public final class CatalogStore {
     sealer.renameDirectory(previous.path(), directory.path());
     environment.reachProbe("catalog.takeover-renamed");
     hasLoadFailed = true;
+    hasTakeoverFailed = true;
     isRenamed.complete(null);
     long renamedMillis = measureMillisSince(startNanos);
 
@@ -234,6 +257,7 @@ public final class CatalogStore {
       VersionMarkers.writeMarkers(environment, fileStore, version);
     }
     environment.getClusterVersion().acceptNumber(version);
+    hasTakeoverFailed = false;
     environment.reachProbe("catalog.takeover-adopted");
     logger.info(
         "Adopted the catalog in term={}: listed after {} ms, renamed {} ms, loaded {} ms, new log {} ms, synced {} ms",

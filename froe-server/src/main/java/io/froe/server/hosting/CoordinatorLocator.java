@@ -128,7 +128,7 @@ public final class CoordinatorLocator {
           transport.createDeadline(callTimeout));
     } else if (announcedTerm.getAndAccumulate(term, Math::max) < term) {
       setEndpoint(announcement.getEndpoint());
-      scheduleAnnouncementCheck(term);
+      scheduleAnnouncementCheck(announcement, electedEndpoint);
       activationListeners.forEach(Runnable::run);
     }
   }
@@ -170,21 +170,40 @@ public final class CoordinatorLocator {
             });
   }
 
-  /** The lock service may still name the predecessor, if it has failed with that one's host. */
-  private void scheduleAnnouncementCheck(long term) {
+  /**
+   * The lock service may still name the predecessor, if it has failed with that one's host. So both
+   * endpoints are tried in turn while neither answers, until it no longer names {@code
+   * earlierEndpoint}.
+   */
+  private void scheduleAnnouncementCheck(
+      CoordinatorAnnouncement announcement, @Nullable String earlierEndpoint) {
     long earlierCount = answerCount.get();
     environment.schedule(
         announcementValidity,
         () -> {
-          if (announcedTerm.get() != term || Objects.equals(endpoint, electedEndpoint)) {
-            return;
-          }
-          if (answerCount.get() > earlierCount) {
-            scheduleAnnouncementCheck(term);
-          } else {
-            useElectedEndpoint();
+          if (checkAnnouncement(announcement, earlierEndpoint, answerCount.get() > earlierCount)) {
+            scheduleAnnouncementCheck(announcement, earlierEndpoint);
           }
         });
+  }
+
+  /** Returns whether the check must be repeated. */
+  private synchronized boolean checkAnnouncement(
+      CoordinatorAnnouncement announcement, @Nullable String earlierEndpoint, boolean hasAnswer) {
+    if (announcedTerm.get() != announcement.getTerm()
+        || announcement.getEndpoint().equals(electedEndpoint)
+        || (!Objects.equals(earlierEndpoint, electedEndpoint)
+            && Objects.equals(endpoint, electedEndpoint))) {
+      return false;
+    }
+    if (!hasAnswer) {
+      if (announcement.getEndpoint().equals(endpoint)) {
+        useElectedEndpoint();
+      } else {
+        setEndpoint(announcement.getEndpoint());
+      }
+    }
+    return true;
   }
 
   private void setElectedEndpoint(String newEndpoint) {

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
+import io.froe.simulation.Breakpoint;
 import io.froe.simulation.LinkQuality;
+import io.froe.simulation.SimulatedNameNode.Costs;
+import io.froe.simulation.SimulatedProcess;
 import io.froe.simulation.Simulation;
 import io.froe.simulation.StorageNode;
 import java.io.IOException;
@@ -108,6 +111,81 @@ class SilentRackTest {
           .isEqualTo(earlierCount + 2);
       assertThat(loaded.measureMaxLatency(2)).isLessThan(1);
       cluster.setLinkOpen("coordinator-0", "coordinator-1", true);
+      cluster.getLockService().setAvailable(true);
+    }
+  }
+
+  @Test
+  void takeoversDoNotAbortEachOtherWhileZooKeeperHangs() throws IOException {
+    try (LoadedCluster loaded = startWithFailover(5)) {
+      SimulatedCluster cluster = loaded.cluster;
+      Simulation simulation = cluster.getSimulation();
+      SimulatedProcess first = cluster.awaitActiveCoordinator();
+      cluster
+          .getHdfs()
+          .getNameNode()
+          .setCosts(Costs.TYPICAL.withResponseDelay(Duration.ofMillis(400)));
+      Breakpoint takeover = simulation.addBreakpoint("catalog.takeover-renamed");
+      first.crash();
+      cluster.runUntil(takeover::isReached);
+      cluster.startStoppedNodes();
+      simulation.runFor(Duration.ofSeconds(7));
+
+      cluster.getLockService().startHang(Duration.ofSeconds(20));
+      cluster.setLinkOpen("coordinator-0", "coordinator-1", false);
+      takeover.resume();
+      simulation.runFor(Duration.ofSeconds(18));
+
+      assertThat(simulation.getProbeCount("coordinator.takeover-failed")).isBetween(1L, 2L);
+      assertThat(cluster.findActiveCoordinator()).isPresent();
+      cluster.getHdfs().getNameNode().setCosts(Costs.TYPICAL);
+      cluster.setLinkOpen("coordinator-0", "coordinator-1", true);
+      cluster.getLockService().setAvailable(true);
+    }
+  }
+
+  @Test
+  void brieflySilentCoordinatorLeavesTheElectionToItsSuccessor() throws IOException {
+    try (LoadedCluster loaded = startWithFailover(5)) {
+      SimulatedCluster cluster = loaded.cluster;
+      Simulation simulation = cluster.getSimulation();
+      SimulatedProcess first = cluster.awaitActiveCoordinator();
+      long earlierCount = simulation.getProbeCount("coordinator.activated");
+      cluster.getLockService().startHang(Duration.ofSeconds(10));
+      cluster.setNodeIsolated(first.getName(), true);
+      cluster.runUntil(() -> simulation.getProbeCount("coordinator.activated") > earlierCount);
+
+      cluster.setNodeIsolated(first.getName(), false);
+      simulation.runFor(Duration.ofSeconds(1));
+      cluster.getLockService().setAvailable(true);
+      simulation.runFor(Duration.ofSeconds(10));
+
+      assertThat(simulation.getProbeCount("coordinator.activated")).isEqualTo(earlierCount + 1);
+      assertThat(cluster.getLockService().getElectedProcess())
+          .isSameAs(cluster.awaitActiveCoordinator());
+    }
+  }
+
+  @Test
+  void serversReturnToAPausedSuccessorThatZooKeeperDoesNotName() throws IOException {
+    try (LoadedCluster loaded = startWithFailover(5)) {
+      SimulatedCluster cluster = loaded.cluster;
+      Simulation simulation = cluster.getSimulation();
+      SimulatedProcess first = cluster.awaitActiveCoordinator();
+      cluster.getLockService().setAvailable(false);
+      cluster.setNodeIsolated(first.getName(), true);
+      simulation.runFor(Duration.ofSeconds(5));
+      SimulatedProcess successor =
+          cluster.getProcess(first.getName().endsWith("0") ? "coordinator-1" : "coordinator-0");
+
+      successor.pause();
+      simulation.runFor(Duration.ofSeconds(9));
+      successor.resume();
+      simulation.runFor(Duration.ofSeconds(6));
+      cluster.getProcess("server-1").crash();
+
+      assertThat(loaded.measureMaxLatency(5)).isLessThan(1);
+      cluster.setNodeIsolated(first.getName(), false);
       cluster.getLockService().setAvailable(true);
     }
   }

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.TreeMultimap;
+import io.froe.runtime.Cancellable;
 import io.froe.simulation.Breakpoint;
 import io.froe.simulation.FileFault;
 import io.froe.simulation.FileOperation;
 import io.froe.simulation.NetworkFault;
+import io.froe.simulation.SimulatedNameNode.Costs;
 import io.froe.simulation.SimulatedProcess;
 import io.froe.testing.history.CheckReport;
 import java.io.IOException;
@@ -18,6 +20,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SlowTakeoverTest {
@@ -136,6 +139,77 @@ class SlowTakeoverTest {
       assertThat(cluster.awaitActiveCoordinator()).isSameAs(takeover.getProcess());
       assertThat(cluster.getSimulation().getProbeCount("coordinator.yielded")).isZero();
       table.verifyRows();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1200, false", "2500, false", "1200, true", "2500, true"})
+  void slowNameNodeOnlySlowsARecovery(int delayMillis, boolean crashesCoordinator)
+      throws IOException {
+    try (SimulatedCluster cluster = SimulatedCluster.createBuilder(33).startCluster()) {
+      SimulatedTable table = cluster.createTable();
+      table.putRows("row", 10);
+      String owner = table.findOwner("row");
+      Duration delay = Duration.ofMillis(delayMillis);
+      cluster.getHdfs().getNameNode().setCosts(Costs.TYPICAL.withResponseDelay(delay));
+      cluster.getSimulation().runFor(Duration.ofSeconds(10));
+
+      if (crashesCoordinator) {
+        SimulatedProcess first = cluster.awaitActiveCoordinator();
+        first.crash();
+        cluster.getSimulation().runFor(Duration.ofSeconds(5));
+        cluster.startNode(first.getName());
+      }
+      cluster.getProcess(owner).crash();
+      cluster.getSimulation().runFor(delay.multipliedBy(crashesCoordinator ? 22 : 4));
+      CompletableFuture<Void> put = table.startPut("row", "value");
+      cluster.getSimulation().runFor(Duration.ofSeconds(1));
+
+      assertThat(put).isCompleted();
+      cluster.getSimulation().runFor(Duration.ofSeconds(90));
+      assertThat(cluster.getSimulation().getProbeCount("coordinator.yielded")).isZero();
+      cluster.getHdfs().getNameNode().setCosts(Costs.TYPICAL);
+      table.verifyRows();
+    }
+  }
+
+  @Test
+  void keepsTheElectionThroughAnOutageOfTheNameNode() throws IOException {
+    try (SimulatedCluster cluster = SimulatedCluster.createBuilder(34).startCluster()) {
+      SimulatedTable table = cluster.createTable();
+      String owner = table.findOwner("row");
+      cluster.getHdfs().setNameNodeAvailable(false);
+      cluster.getProcess(owner).crash();
+      cluster.getSimulation().runFor(Duration.ofSeconds(60));
+
+      cluster.getHdfs().setNameNodeAvailable(true);
+
+      table.putRow("row", "value");
+      assertThat(cluster.getSimulation().getProbeCount("coordinator.yielded")).isZero();
+    }
+  }
+
+  @Test
+  void retriesOfATakeoverCreateNoMirrorLogs() throws IOException {
+    try (SimulatedCluster cluster = SimulatedCluster.createBuilder(35).startCluster()) {
+      SimulatedTable table = cluster.createTable();
+      Cancellable fault =
+          cluster
+              .getHdfs()
+              .addFaultInjector(
+                  (process, operation, path) ->
+                      operation == FileOperation.CREATE_DIRECTORIES && path.startsWith("/staging")
+                          ? FileFault.FAIL_BEFORE
+                          : null);
+
+      cluster.awaitActiveCoordinator().crash();
+      cluster.runUntil(
+          () -> cluster.getSimulation().getProbeCount("coordinator.takeover-failed") == 4);
+
+      assertThat(cluster.getHdfs().connectDirectly().listDirectory("/mirror-log")).hasSize(2);
+      fault.cancel();
+      cluster.awaitActiveCoordinator();
+      table.putRow("row", "value");
     }
   }
 
