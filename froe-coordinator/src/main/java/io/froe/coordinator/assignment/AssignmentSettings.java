@@ -36,7 +36,8 @@ public final class AssignmentSettings {
           "balancer.max-operations-per-server",
           4,
           1,
-          "Ranges that one server closes at once for automatic moves, splits, merges and drains.");
+          "Ranges that one server closes at once for automatic moves, splits, merges and drains."
+              + " The balancer multiplies it by each 250 ranges that the destination has fewer.");
   public static final Setting<Boolean> AUTO_SPLIT =
       Setting.defineBoolean("range.auto-split", true, "Whether ranges split by size and by load.");
   public static final Setting<Long> SPLIT_SIZE =

@@ -12,6 +12,7 @@ import io.froe.runtime.Settings;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -39,6 +40,10 @@ public final class Balancer {
   private static final int ROUNDS_PER_DELAY = 10;
   private static final int DELAYS_BETWEEN_MOVES = 4;
   private static final int MAX_MOVES_PER_ROUND = 200;
+
+  /** Each such difference of range counts allows a source `maxOperationCount` moves at once. */
+  private static final int BULK_GAP_COUNT = 250;
+
   private static final Duration MIN_ROUND_INTERVAL = Duration.ofMillis(50);
 
   private record Move(long source, long destination, RangeLoad load) {}
@@ -152,6 +157,7 @@ public final class Balancer {
     if (++imbalancedRoundCount < ROUNDS_PER_DELAY) {
       return;
     }
+    Map<CatalogServer, Iterator<Long>> rangeIdsBySource = new HashMap<>();
     for (int moveCount = 0; moveCount < MAX_MOVES_PER_ROUND && ranking.size() > 1; ) {
       WeighedServer lightest = ranking.first();
       WeighedServer heaviest = ranking.last();
@@ -163,8 +169,16 @@ public final class Balancer {
         break;
       }
       ranking.remove(heaviest);
-      RangeDescriptor range =
-          chooseRange(heaviest.server, heaviest.weight - lightest.weight, scale);
+      double gap = heaviest.weight - lightest.weight;
+      RangeDescriptor range = chooseRange(heaviest.server, gap, scale);
+      if (range == null && hasBulkCapacity(heaviest.server, lightest.server)) {
+        range =
+            findNextRange(
+                rangeIdsBySource.computeIfAbsent(
+                    heaviest.server, source -> List.copyOf(source.getRangeIds()).iterator()),
+                gap,
+                scale);
+      }
       if (range != null) {
         double weight = scale.weighRange(loads.getLoad(range.getId()));
         ranking.remove(lightest);
@@ -216,25 +230,47 @@ public final class Balancer {
     if (operations.getOperationCount(source.getIncarnation()) >= maxOperationCount) {
       return null;
     }
-    long now = environment.getMonotonicNanos();
     RangeDescriptor best = null;
     double bestDistance = Double.MAX_VALUE;
     for (long rangeId : source.getRangeIds()) {
       RangeLoad load = loads.getLoad(rangeId);
       double weight = scale.weighRange(load);
       double distance = Math.abs(weight - gap / 2);
-      if (distance < bestDistance
-          && weight <= gap * MAX_GAP_FRACTION
-          && load.isServing()
-          && now - load.nextMoveNanos >= 0) {
-        RangeDescriptor range = catalog.getRange(rangeId);
-        if (range.getPendingLogsCount() == 0 && operations.canStartOperation(range)) {
-          best = range;
-          bestDistance = distance;
-        }
+      if (distance < bestDistance && weight <= gap * MAX_GAP_FRACTION && isMovable(rangeId)) {
+        best = catalog.getRange(rangeId);
+        bestDistance = distance;
       }
     }
     return best;
+  }
+
+  /** After a restart, the servers that returned first can have thousands of ranges too many. */
+  private boolean hasBulkCapacity(CatalogServer source, CatalogServer destination) {
+    int factor = (source.getRangeIds().size() - destination.getRangeIds().size()) / BULK_GAP_COUNT;
+    return factor > 1
+        && operations.getOperationCount(source.getIncarnation()) < factor * maxOperationCount;
+  }
+
+  /** Returns any movable range, so that all of a source's moves in a round share one pass. */
+  private @Nullable RangeDescriptor findNextRange(
+      Iterator<Long> rangeIds, double gap, LoadScale scale) {
+    while (rangeIds.hasNext()) {
+      long rangeId = rangeIds.next();
+      if (scale.weighRange(loads.getLoad(rangeId)) <= gap * MAX_GAP_FRACTION
+          && isMovable(rangeId)) {
+        return catalog.getRange(rangeId);
+      }
+    }
+    return null;
+  }
+
+  private boolean isMovable(long rangeId) {
+    RangeLoad load = loads.getLoad(rangeId);
+    RangeDescriptor range = catalog.getRange(rangeId);
+    return load.isServing()
+        && environment.getMonotonicNanos() - load.nextMoveNanos >= 0
+        && range.getPendingLogsCount() == 0
+        && operations.canStartOperation(range);
   }
 
   private void startMove(RangeDescriptor range, CatalogServer destination) {

@@ -13,6 +13,7 @@ import io.froe.protocol.RangeStatus;
 import io.froe.protocol.ServerStatus;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -73,6 +74,32 @@ final class StaggeredStartTest {
     assertThat(cluster.awaitServing()).isLessThan(1);
     assertThat(cluster.simulation.getProbeCount("assignment.retry-interrupted")).isOne();
     assertThat(listRangeCounts()).allMatch(count -> count >= 1200 && count <= 1800);
+  }
+
+  @Test
+  @Tag("full")
+  void spreadsRangesOverServersThatReturnDuringAMinute() {
+    int serverCount = Integer.getInteger("froe.scale.servers", 6);
+    int rangeCount = Integer.getInteger("froe.scale.ranges", 9000);
+    cluster = ControlPlane.startCluster(4, serverCount, rangeCount, Map.of());
+    cluster.getRunningServers().forEach(server -> getProcess(server).crash());
+    int[] startSeconds = new Random(serverCount).ints(serverCount, 0, 60).toArray();
+
+    for (int second = 0; second < 60; second++) {
+      for (int index = 0; index < serverCount; index++) {
+        if (startSeconds[index] == second) {
+          cluster.startServers(index, 1);
+        }
+      }
+      cluster.runSeconds(1);
+    }
+
+    assertThat(listUnavailableRanges(1000)).hasSizeLessThan(1000);
+    cluster.runSeconds(90);
+    assertThat(listRangeCounts())
+        .hasSize(serverCount)
+        .allMatch(count -> count < 1.25 * rangeCount / serverCount);
+    assertThat(cluster.simulation.getProbeCount("recovery.fencing-durable")).isEqualTo(serverCount);
   }
 
   @Test

@@ -1,0 +1,15 @@
+# Servers that returned late stayed almost empty
+
+**Found by.** A simulated restart with 80,000 ranges, whose servers returned during a minute.
+
+**Symptom.** The first of 6 servers had 53,336 ranges, and the last three none. With 20 servers, the first had twice the mean. No server was fenced. By its limits, the balancer needed over an hour for the first case.
+
+**Cause.** [The limits of a recovery](first-server-gets-all-ranges.md) grow while ranges wait, so that absent servers block nothing. The balancer then moved 4 ranges of a server in each round of 0.55 s, whatever the imbalance.
+
+**Fix.** That limit is multiplied by each 250 ranges that the destination has fewer, up to the 200 moves of a round. The further moves take any movable range, so that they share one pass over the source. With 18,000 ranges on 6 servers, the fullest fell from 7,665 to 3,660 within a simulated minute.
+
+Slower growth of the limits would keep ranges closed for longer, and was not built.
+
+**Test.** `StaggeredStartTest.spreadsRangesOverServersThatReturnDuringAMinute`, which takes `-Dfroe.scale.servers` and `-Dfroe.scale.ranges`.
+
+**Cost.** Reasoned: up to 1.6% of a server's ranges close at once for a move, and their flushes load the NameNode sooner.
