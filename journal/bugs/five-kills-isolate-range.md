@@ -12,4 +12,4 @@
 
 **Cost.** Reasoned: work that provokes such a monitor ends 25 servers instead of 5. A kill whose notice is lost, or that also kills the watcher, as the kill of a whole container does, counts as before.
 
-**Open.** Five such deaths without a notice still close the range for 5 minutes, because they look like those that the range causes. `WorkIsolationTest.healsWithinTheLimitAfterFiveUnrelatedKillsWithoutExitNotices` shows it.
+**Open.** Five such deaths without a notice still close the range for 5 minutes, because they look like those that the range causes: `closesOnlyTheRangeWhoseRecoveryKillsItsOwners` gives the coordinator the same evidence, and expects the isolation. A host that crashes goes silent, which already makes no work a suspect. `WorkIsolationTest.healsWithinTheLimitAfterFiveUnrelatedKillsWithoutExitNotices` shows it.

@@ -32,6 +32,8 @@ Each was seen once, or only read.
 | The end of a simulated run | [A refusal for lack of a cluster time](../bugs/retried-batch-counted-as-unanswered.md) restarts its 60 s for all requests |
 | `CatalogRestoreTest` | That no log of the mirror remains, since one is now always open. A new case covers a superseded state |
 
+The first three have since got their cases back; `FinalizationTest` now names both entries.
+
 ## One failure from outside
 
 `HdfsMetadataFaultsIT.answersNoRetryBeforeItsEditIsSynced` failed once, because its active NameNode ended without a message. Within seconds, an unrelated JVM of another build on that machine ended by SIGKILL. The kernel logged no lack of memory, and we did not find the sender.

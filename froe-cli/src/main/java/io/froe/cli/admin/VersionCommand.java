@@ -8,6 +8,7 @@ import io.froe.protocol.MemberVersion;
 import io.froe.protocol.VersionInterval;
 import io.froe.protocol.VersionReport;
 import io.froe.protocol.version.ProtocolVersion;
+import io.froe.runtime.ClusterVersion;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,16 +54,23 @@ final class VersionCommand implements Callable<Integer> {
   }
 
   private void printReport(VersionReport report) {
-    boolean isFinalized = report.getClusterVersion() == report.getNewestVersion();
+    // A coordinator of the previous release reports its own newest version.
+    int newestVersion = Math.max(report.getNewestVersion(), ClusterVersion.NEWEST);
+    boolean isFinalized = report.getClusterVersion() == newestVersion;
+    List<String> blockers = new ArrayList<>(report.getBlockersList());
+    if (report.getNewestVersion() < newestVersion) {
+      blockers.add(
+          "the active coordinator lacks clusterVersion=%d, and lists no other node that does"
+              .formatted(newestVersion));
+    }
     Report summary =
         new Report()
             .addField("cluster_version", report.getClusterVersion())
-            .addField("newest_version", report.getNewestVersion())
+            .addField("newest_version", newestVersion)
             .addField("finalized", isFinalized);
     List<Report> members =
         report.getMembersList().stream().map(VersionCommand::describeMember).toList();
-    output.printReport(
-        summary.addJsonList("members", members).addJsonField("blockers", report.getBlockersList()));
+    output.printReport(summary.addJsonList("members", members).addJsonField("blockers", blockers));
     if (output.isJson()) {
       return;
     }
@@ -71,10 +79,10 @@ final class VersionCommand implements Callable<Integer> {
     if (!isFinalized) {
       System.out.println();
       System.out.println(
-          report.getBlockersCount() == 0
+          blockers.isEmpty()
               ? "Every node is upgraded. Next step: bin/froe admin version --finalize"
               : "Finalization is blocked:");
-      report.getBlockersList().forEach(blocker -> System.out.println("  " + blocker));
+      blockers.forEach(blocker -> System.out.println("  " + blocker));
     }
   }
 

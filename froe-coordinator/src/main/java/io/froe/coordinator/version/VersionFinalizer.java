@@ -1,8 +1,10 @@
 package io.froe.coordinator.version;
 
 import com.google.common.collect.Iterables;
+import io.froe.coordinator.catalog.CatalogServer;
 import io.froe.coordinator.catalog.RequestErrors;
 import io.froe.coordinator.session.ServerBarrier;
+import io.froe.coordinator.session.ServerSession;
 import io.froe.coordinator.session.SessionManager;
 import io.froe.coordinator.store.CatalogLog;
 import io.froe.coordinator.store.VersionMarkers;
@@ -104,7 +106,9 @@ public final class VersionFinalizer {
                 checkUnblocked(logServiceBlockers.join(), LOG_SERVICE_REMEDY);
                 recordVersion();
               }
-              return announcement.thenApply(unused -> createReport(members, List.of()));
+              return announcement
+                  .thenCompose(unused -> awaitLiveServers())
+                  .thenApply(unused -> createReport(members, List.of()));
             },
             log.getLoop());
   }
@@ -179,8 +183,40 @@ public final class VersionFinalizer {
     logger.info("Finalized clusterVersion={}", ClusterVersion.NEWEST);
     environment.getClusterVersion().acceptNumber(ClusterVersion.NEWEST);
     CompletableFuture<?> probe = startProbe();
+    // The servers get the version also if the call has ended.
+    var unused = awaitLiveServers();
+    probe.thenRunAsync(() -> announcement.complete(null), log.getLoop());
+  }
+
+  /** Fails with UNAVAILABLE if a live server may still refuse the features of the version. */
+  private CompletableFuture<Void> awaitLiveServers() {
+    CompletableFuture<Void> end = new CompletableFuture<>();
+    long barrierIndex = log.getCatalog().getIndex() + 1;
     barrier.awaitServers(
         ANNOUNCEMENT_TIMEOUT,
-        isApplied -> probe.thenRunAsync(() -> announcement.complete(null), log.getLoop()));
+        isApplied -> {
+          List<String> names =
+              log.getCatalog().getServers().stream()
+                  .filter(server -> server.isLive() && !hasApplied(server, barrierIndex))
+                  .map(server -> server.getAddress().getName())
+                  .limit(MAX_NAMED_BLOCKER_COUNT)
+                  .toList();
+          if (names.isEmpty()) {
+            end.complete(null);
+          } else {
+            end.completeExceptionally(
+                Status.UNAVAILABLE
+                    .withDescription(
+                        "clusterVersion=%d is recorded, but servers=%s have not confirmed it: repeat the command"
+                            .formatted(ClusterVersion.NEWEST, names))
+                    .asRuntimeException());
+          }
+        });
+    return end;
+  }
+
+  private boolean hasApplied(CatalogServer server, long index) {
+    ServerSession session = sessions.findSession(server.getIncarnation());
+    return session != null && session.getHeartbeat().getAppliedIndex() >= index;
   }
 }

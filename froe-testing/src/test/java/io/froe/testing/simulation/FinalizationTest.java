@@ -76,7 +76,11 @@ final class FinalizationTest {
     cluster.restartAfterPowerLoss();
     admin.awaitServing();
     assertThat(listFinalizedNodes()).isEmpty();
-    assertThat(store.exists("/catalog/version-6")).isFalse();
+    assertThat(store.listDirectory("/catalog"))
+        .extracting(FileEntry::name)
+        .satisfiesExactly(
+            name -> assertThat(name).startsWith("term-"),
+            name -> assertThat(name).isEqualTo("version-5"));
 
     admin.finalizeVersion();
 
@@ -231,6 +235,27 @@ final class FinalizationTest {
                 .call(AdminServiceGrpc.getGetVersionsMethod(), VersionQuery.getDefaultInstance())
                 .getClusterVersion())
         .isEqualTo(6);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void succeedsOnlyWhenEveryServerHasTheVersion(boolean crashesCoordinator) {
+    cluster.getCoordinatorNames().forEach(name -> cluster.setLinkOpen("server-0", name, false));
+    CompletableFuture<?> call = startFinalization();
+    if (crashesCoordinator) {
+      cluster.runUntilProbe("version.marked");
+      cluster.awaitActiveCoordinator().crash();
+      cluster.awaitActiveCoordinator();
+      call = startFinalization();
+    }
+
+    cluster.runUntil(call::isDone);
+
+    assertThat(listFinalizedNodes()).doesNotContain("server-0");
+    assertThat(call).isCompletedExceptionally();
+    cluster.getCoordinatorNames().forEach(name -> cluster.setLinkOpen("server-0", name, true));
+    admin.finalizeVersion();
+    assertThat(listFinalizedNodes()).contains("server-0");
   }
 
   @Test

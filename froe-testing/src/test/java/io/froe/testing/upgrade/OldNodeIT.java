@@ -1,5 +1,7 @@
 package io.froe.testing.upgrade;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,10 +12,14 @@ import io.froe.cli.cluster.Node;
 import io.froe.daemon.config.Role;
 import io.froe.runtime.process.DirectoryLocks;
 import io.froe.runtime.process.Polling;
+import io.froe.runtime.process.PortRange;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
@@ -24,6 +30,7 @@ import org.junit.jupiter.api.Test;
 final class OldNodeIT {
   private static final String REFUSAL =
       "has supportedVersions=4-5, but the cluster has clusterVersion=6";
+  private static final String NAMENODES_KEY = "store.namenodes";
   private static final ImmutableList<String> OLD_NODES =
       ImmutableList.of("journalnode-2", "namenode-1", "datanode-5", "coordinator-1", "server-4");
 
@@ -38,6 +45,7 @@ final class OldNodeIT {
         new VersionClient(launcher.getAdminClient(), LocalCluster.START_TIMEOUT);
     assertThatThrownBy(() -> versions.finalizeVersion(List.of()))
         .hasMessageContainingAll("FAILED_PRECONDITION", "can finalize only clusterVersion=5");
+    assertThat(printVersions()).contains("\"finalized\":false");
     restartAsUpgraded(
         launcher.getNodes().stream()
             .filter(node -> node.role() != Role.ZOOKEEPER)
@@ -64,6 +72,7 @@ final class OldNodeIT {
 
     assertThat(versions.finalizeVersion(List.of()).getClusterVersion()).isEqualTo(6);
 
+    checkCoordinatorIsReplaced();
     checkCoordinatorIsRefused();
     for (String name : List.of("server-4", "datanode-5")) {
       startAsPrevious(name);
@@ -85,6 +94,50 @@ final class OldNodeIT {
       cluster.runPreviousCommand(
           commandLine + " --endpoint " + launcher.getNode("server-0").getEndpoint());
     }
+  }
+
+  private String printVersions() {
+    PrintStream standardOutput = System.out;
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    System.setOut(new PrintStream(output, /* autoFlush= */ true, UTF_8));
+    try {
+      cluster.runCommand("admin version --json");
+    } finally {
+      System.setOut(standardOutput);
+    }
+    return output.toString(UTF_8);
+  }
+
+  /** The old coordinator would exit if it could read the version, so it gets no NameNode. */
+  private void checkCoordinatorIsReplaced() throws IOException {
+    launcher.killNode("coordinator-1");
+    launcher.awaitServing(LocalCluster.START_TIMEOUT);
+    launcher.pauseNode("coordinator-0");
+    try (PortRange unusedPorts = PortRange.reservePorts(1)) {
+      String address = "127.0.0.1:" + unusedPorts.getFirstPort();
+      launcher.startNode(
+          "coordinator-1", Map.of(NAMENODES_KEY, address, "store.namenode-retry-timeout", "1s"));
+      startAsPrevious("coordinator-1");
+      Polling.waitUntil(
+          "the old coordinator is elected",
+          LocalCluster.START_TIMEOUT,
+          () ->
+              Files.readAllLines(launcher.getLogFile("coordinator-1")).stream()
+                  .anyMatch(line -> line.contains("The takeover") && line.contains(address)));
+
+      launcher.resumeNode("coordinator-0");
+
+      waitForMessage(
+          "coordinator-0",
+          "Replacing the coordinator at %s: it %s"
+              .formatted(launcher.getNode("coordinator-1").getEndpoint(), REFUSAL));
+    }
+    launcher.killNode("coordinator-1");
+    launcher.startNode(
+        "coordinator-1",
+        Map.of(
+            NAMENODES_KEY,
+            requireNonNull(launcher.getSettings().getExplicitValues().get(NAMENODES_KEY))));
   }
 
   private void checkCoordinatorIsRefused() throws IOException {
