@@ -1,6 +1,6 @@
 # One timestamp in nanoseconds fails a query for all rows
 
-**State.** The tutorial's query is fixed. The rest is open, and no fix has been tried.
+**State.** The tutorial's query is fixed, and an error on a range's owner names its row. One on the receiving server does not.
 
 **Found by.** An independent check that followed the tutorial.
 
@@ -8,8 +8,10 @@
 
 **Cause.** Cells may have timestamps that `TIMESTAMP` cannot hold, and the documented queries had no upper bound.
 
-**Fix.** The queries of the dashboard, the tutorial and the introduction to SQL end one day after the current time. The error should still name the row.
+**Fix.** The queries of the dashboard, the tutorial and the introduction to SQL end one day after the current time. `PageExecution` adds the row's key to each error of a value, also of one that cannot be decoded. For rows that were joined into one array, it names the first of their group.
 
-**Test.** `DialectTest.upperTimeBoundExcludesACellBeyondTheTimestampRange` shows that the bound works. `errorNamesTheRowOfACellBeyondTheTimestampRange` is expected to fail.
+**Open.** An aggregate or a result row reaches the receiving server without its key. Refusing the cell on the owner was rejected by reasoning: it would fail queries that filter it out later, or only count it. `SELECT _key` with `_timestamp > '9999-12-31'` finds the row.
+
+**Test.** `DialectTest.upperTimeBoundExcludesACellBeyondTheTimestampRange` shows that the bound works. `errorNamesTheRowOfACellBeyondTheTimestampRange` failed before the fix, and `errorNamesTheRowOfAnAggregatedCellBeyondTheTimestampRange` is expected to fail.
 
 **Cost.** None.

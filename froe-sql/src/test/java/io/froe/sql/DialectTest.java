@@ -191,9 +191,24 @@ class DialectTest {
   }
 
   @Test
+  void errorNamesTheRowOfAValueThatCannotBeDecoded() {
+    assertThatThrownBy(() -> TABLE.executeQuery("SELECT TO_INT64(m['b']) FROM t"))
+        .hasMessageEndingWith(", in the row b'oslo#p1' [at 1:8]");
+  }
+
+  @Test
   @ExpectedToFail(
       value = "journal/bugs/future-sample-fails-query.md",
       withExceptions = AssertionError.class)
+  void errorNamesTheRowOfAnAggregatedCellBeyondTheTimestampRange() {
+    String text =
+        "SELECT UNIX_SECONDS(TIMESTAMP_TRUNC(MAX(_timestamp), DAY))"
+            + " FROM UNPACK((SELECT m['a'] AS a FROM t(with_history => TRUE)))";
+    assertThatThrownBy(() -> createTableWithNanosecondCell().executeQuery(text))
+        .hasMessageContaining("lima#p9");
+  }
+
+  @Test
   void errorNamesTheRowOfACellBeyondTheTimestampRange() {
     assertThatThrownBy(
             () -> createTableWithNanosecondCell().executeQuery(SITE_MEANS.formatted("TRUE")))

@@ -50,7 +50,7 @@ class PlanFingerprintTest {
             """);
     assertThat(
             PlanFingerprint.ENGINE_REVISION + ":" + Hashing.crc32c().hashBytes(page.toByteArray()))
-        .isEqualTo("2:9d9deb82");
+        .isEqualTo("3:66a4ad6b");
   }
 
   /** The checksums are those of the pages of release 97f906be. */

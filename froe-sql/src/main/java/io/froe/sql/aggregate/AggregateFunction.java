@@ -61,7 +61,7 @@ public enum AggregateFunction {
       case COUNT, COUNTIF -> new CountAccumulator(this == COUNTIF);
       case SUM, AVG ->
           type.isFloat()
-              ? new FloatSumAccumulator(this == AVG)
+              ? new FloatSumAccumulator(this == AVG, meter)
               : new IntegerSumAccumulator(this == AVG);
       case MIN, MIN_BY, LOGICAL_AND ->
           new ExtremumAccumulator(type, -1, hasOrderingArgument(), meter);

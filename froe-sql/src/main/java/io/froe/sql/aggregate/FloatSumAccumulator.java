@@ -1,24 +1,44 @@
 package io.froe.sql.aggregate;
 
+import com.google.protobuf.ByteString;
 import io.froe.sql.value.QueryException;
+import io.froe.sql.value.QueryMeter;
+import io.froe.sql.value.SqlType;
 import io.froe.sql.value.ValueReader;
 import io.froe.sql.value.ValueWriter;
 import java.io.IOException;
+import java.math.BigInteger;
 import org.jspecify.annotations.Nullable;
 
-/** SUM and AVG of floating-point numbers. Only the result can overflow, and no partial sum. */
+/**
+ * SUM and AVG of floating-point numbers. The sum is exact until its result is rounded, so it does
+ * not depend on the order of the values, and only the result can overflow.
+ */
 final class FloatSumAccumulator implements Accumulator {
-  private static final double SCALE = 0x1p64;
+  private static final int FRACTION_BITS = 52;
+
+  /** Each finite double is a multiple of 2 to this power. */
+  private static final int UNIT_EXPONENT = Double.MIN_EXPONENT - FRACTION_BITS;
+
+  /** Holds the sum of 2^63 doubles in those units. */
+  private static final int MAX_REMAINDER_BYTES = 272;
 
   private final boolean isAverage;
+  private final QueryMeter meter;
   private long count;
 
-  // The total is sum + scaledSum * SCALE. Only an input that is not finite makes scaledSum so.
+  // The finite inputs add up to sum + error + secondError + remainder * 2^UNIT_EXPONENT. Each part
+  // takes what the previous one rounds off, and the last also what would overflow.
   private double sum;
-  private double scaledSum;
+  private double error;
+  private double secondError;
+  private @Nullable BigInteger remainder;
 
-  FloatSumAccumulator(boolean isAverage) {
+  private double nonFiniteSum;
+
+  FloatSumAccumulator(boolean isAverage, QueryMeter meter) {
     this.isAverage = isAverage;
+    this.meter = meter;
   }
 
   @Override
@@ -30,14 +50,6 @@ final class FloatSumAccumulator implements Accumulator {
   @Override
   public void addWords(long[] words, int startIndex, int endIndex, boolean isFloat) {
     count += endIndex - startIndex;
-    double newSum = sum;
-    for (int index = startIndex; index < endIndex; index++) {
-      newSum += Double.longBitsToDouble(words[index]);
-    }
-    if (Double.isFinite(newSum)) {
-      sum = newSum;
-      return;
-    }
     for (int index = startIndex; index < endIndex; index++) {
       addToSum(Double.longBitsToDouble(words[index]));
     }
@@ -48,11 +60,13 @@ final class FloatSumAccumulator implements Accumulator {
     writer.writeLong(count);
     if (writer.isPreviousDialect()) {
       // The total, which may overflow, and whether an input is not finite.
-      writer.writeDouble(scaledSum == 0 ? sum : (scaledSum + sum / SCALE) * SCALE);
-      writer.writeLong(Double.isFinite(scaledSum) ? 0 : 1);
+      writer.writeDouble(divideTotal(1));
+      writer.writeLong(nonFiniteSum == 0 ? 0 : 1);
     } else {
-      writer.writeDouble(sum);
-      writer.writeDouble(scaledSum);
+      writer.writeDouble(nonFiniteSum == 0 ? sum : nonFiniteSum);
+      writer.writeDouble(error);
+      writer.writeDouble(secondError);
+      writer.writeValue(remainder == null ? null : ByteString.copyFrom(remainder.toByteArray()));
     }
   }
 
@@ -61,10 +75,19 @@ final class FloatSumAccumulator implements Accumulator {
     count += reader.readLong();
     double addend = reader.readDouble();
     addToSum(addend);
-    if (!reader.isPreviousDialect()) {
-      scaledSum += reader.readDouble();
-    } else if (reader.readLong() == 0 && !Double.isFinite(addend)) {
-      throw createOverflowError();
+    if (reader.isPreviousDialect()) {
+      if (reader.readLong() == 0 && !Double.isFinite(addend)) {
+        throw createOverflowError();
+      }
+      return;
+    }
+    addToSum(reader.readDouble());
+    addToSum(reader.readDouble());
+    if (reader.readValue(SqlType.BYTES) instanceof ByteString bytes) {
+      if (bytes.isEmpty() || bytes.size() > MAX_REMAINDER_BYTES) {
+        throw new IOException("the remainder of a sum has byteCount=" + bytes.size());
+      }
+      addToRemainder(new BigInteger(bytes.toByteArray()));
     }
   }
 
@@ -73,15 +96,11 @@ final class FloatSumAccumulator implements Accumulator {
     if (count == 0) {
       return null;
     }
-    long divisor = isAverage ? count : 1;
-    if (scaledSum == 0) {
-      return sum / divisor;
-    }
-    double scaledResult = (scaledSum + sum / SCALE) / divisor;
-    if (Double.isFinite(scaledResult) && !Double.isFinite(scaledResult * SCALE)) {
+    double result = divideTotal(isAverage ? count : 1);
+    if (nonFiniteSum == 0 && !Double.isFinite(result)) {
       throw createOverflowError();
     }
-    return scaledResult * SCALE;
+    return result;
   }
 
   private static QueryException createOverflowError() {
@@ -89,10 +108,71 @@ final class FloatSumAccumulator implements Accumulator {
   }
 
   private void addToSum(double value) {
-    if (Double.isFinite(sum + value)) {
-      sum += value;
-    } else {
-      scaledSum += value / SCALE;
+    double newSum = sum + value;
+    double roundoff = computeRoundoff(sum, value, newSum);
+    double newError = error + roundoff;
+    double secondRoundoff = computeRoundoff(error, roundoff, newError);
+    if (secondRoundoff == 0 || addToSecondError(secondRoundoff, value)) {
+      sum = newSum;
+      error = newError;
     }
+  }
+
+  /** Returns false if {@code roundoff} is not finite, after it has added {@code value} instead. */
+  private boolean addToSecondError(double roundoff, double value) {
+    double newError = secondError + roundoff;
+    double lastRoundoff = computeRoundoff(secondError, roundoff, newError);
+    if (Double.isFinite(lastRoundoff)) {
+      secondError = newError;
+      if (lastRoundoff != 0) {
+        addToRemainder(convertToUnits(lastRoundoff));
+      }
+      return true;
+    }
+    if (Double.isFinite(value)) {
+      addToRemainder(convertToUnits(value));
+    } else {
+      nonFiniteSum += value;
+    }
+    return false;
+  }
+
+  private void addToRemainder(BigInteger units) {
+    if (remainder == null) {
+      meter.retainBytes(QueryMeter.OBJECT_BYTES + MAX_REMAINDER_BYTES);
+    }
+    remainder = remainder == null ? units : remainder.add(units);
+  }
+
+  /** Rounds the total to the precision of a double, and divides it. */
+  private double divideTotal(long divisor) {
+    if (nonFiniteSum != 0) {
+      return nonFiniteSum;
+    }
+    if (remainder == null && secondError == 0 && Double.isFinite(sum + error)) {
+      return (sum + error) / divisor;
+    }
+    BigInteger total =
+        convertToUnits(sum).add(convertToUnits(error)).add(convertToUnits(secondError));
+    total = remainder == null ? total : total.add(remainder);
+    BigInteger magnitude = total.abs();
+    int shift = Math.max(0, magnitude.bitLength() - (Long.SIZE - 1));
+    // The lowest bit stands for all dropped ones, so that a tie is rounded as such only if exact.
+    long leadingBits =
+        magnitude.shiftRight(shift).longValue()
+            | (shift > 0 && magnitude.getLowestSetBit() < shift ? 1 : 0);
+    return Math.scalb((double) (total.signum() * leadingBits) / divisor, shift + UNIT_EXPONENT);
+  }
+
+  /** Returns exactly {@code left + right - roundedSum}, or no finite value after an overflow. */
+  private static double computeRoundoff(double left, double right, double roundedSum) {
+    double rightPart = roundedSum - left;
+    return (left - (roundedSum - rightPart)) + (right - rightPart);
+  }
+
+  private static BigInteger convertToUnits(double value) {
+    int exponent = Math.max(Math.getExponent(value), Double.MIN_EXPONENT) - FRACTION_BITS;
+    return BigInteger.valueOf((long) Math.scalb(value, -exponent))
+        .shiftLeft(exponent - UNIT_EXPONENT);
   }
 }

@@ -199,6 +199,18 @@ final class ExpressionAnalyzer {
     if (call.name().equals("ARRAY_FILTER") || call.name().equals("ARRAY_TRANSFORM")) {
       return analyzeIteration(call, scope);
     }
+    // The elements of an array of literals adapt to the operand, as those of a list do.
+    if (!bindings.isPreviousDialect()
+        && call.name().equals("IN UNNEST")
+        && call.arguments().get(1) instanceof Ast.Call array
+        && array.name().equals("ARRAY")
+        && !array.arguments().isEmpty()
+        && array.arguments().stream().allMatch(ExpressionAnalyzer::isLiteral)) {
+      List<Ast.Node> operands = new ArrayList<>(array.arguments());
+      operands.add(0, call.arguments().get(0));
+      return analyzeCall(
+          new Ast.Call(call.position(), "IN", operands, /* isDistinct= */ false), scope);
+    }
     List<Expression> arguments = new ArrayList<>();
     for (Ast.Node argument : call.arguments()) {
       arguments.add(
@@ -213,8 +225,17 @@ final class ExpressionAnalyzer {
     return calls.resolveCall(
         call.name(),
         arguments,
-        index -> call.arguments().get(index) instanceof Ast.Literal,
+        index -> isLiteral(call.arguments().get(index)) && arguments.get(index) instanceof Constant,
         call.position());
+  }
+
+  /** A sign belongs to its literal. */
+  private static boolean isLiteral(Ast.Node node) {
+    return node instanceof Ast.Literal
+        || (node instanceof Ast.Call call
+            && (call.name().equals("+") || call.name().equals("-"))
+            && call.arguments().size() == 1
+            && isLiteral(call.arguments().get(0)));
   }
 
   private Expression analyzeIteration(Ast.Call call, Scope scope) {

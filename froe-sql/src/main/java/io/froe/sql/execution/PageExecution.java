@@ -8,7 +8,10 @@ import io.froe.sql.plan.Operator.Limit;
 import io.froe.sql.plan.PlanFingerprint;
 import io.froe.sql.plan.QueryPlan;
 import io.froe.sql.plan.TableScan;
+import io.froe.sql.function.ValueText;
+import io.froe.sql.value.QueryException;
 import io.froe.sql.value.QueryMeter;
+import io.froe.sql.value.SqlType;
 import io.froe.sql.value.ValueWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -73,15 +76,24 @@ public final class PageExecution {
   /** Processes the current row. Returns false if the page alone satisfies the query's LIMIT. */
   public boolean finishRow(ByteString key) {
     if (coalescer == null) {
-      return processRow(key);
+      return processRow(key, /* isJoined= */ false);
     }
     coalescer.finishRow(key);
     return true;
   }
 
-  private boolean processRow(ByteString key) {
+  private boolean processRow(ByteString key, boolean isJoined) {
     Object[] row = rowBuilder.finishRow(key);
-    boolean needsMoreRows = row == null || stages.get(0).addRow(row);
+    boolean needsMoreRows;
+    try {
+      needsMoreRows = row == null || stages.get(0).addRow(row);
+    } catch (QueryException e) {
+      throw e.isEvaluationError()
+          ? e.withDetail(
+              (isJoined ? "in one of the rows that start at " : "in the row ")
+                  + ValueText.formatLiteral(SqlType.BYTES, key))
+          : e;
+    }
     meter.resetTemporaryBytes(planTemporaryBytes);
     return needsMoreRows;
   }

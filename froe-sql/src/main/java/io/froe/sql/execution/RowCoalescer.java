@@ -11,7 +11,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -22,11 +21,16 @@ import org.jspecify.annotations.Nullable;
  * strictly monotonic timestamps. Any other row passes unchanged. Not thread-safe.
  */
 public final class RowCoalescer implements CellReceiver {
+  interface RowFinisher {
+    /** The {@code key} of joined rows is the first that was read of their group. */
+    void finishRow(ByteString key, boolean isJoined);
+  }
+
   public static final int MAX_COLUMN_COUNT = 64;
   private static final int MAX_BATCH_CELL_COUNT = 4000;
 
   private final RowBuilder builder;
-  private final Consumer<ByteString> rowFinisher;
+  private final RowFinisher rowFinisher;
   private final boolean mayReorderRows;
   private final @Nullable RowKeySchema keySchema;
   private final int usedFieldCount;
@@ -61,7 +65,7 @@ public final class RowCoalescer implements CellReceiver {
       TableScan scan,
       RowBuilder builder,
       boolean mayReorderRows,
-      Consumer<ByteString> rowFinisher) {
+      RowFinisher rowFinisher) {
     this.builder = builder;
     this.mayReorderRows = mayReorderRows;
     this.rowFinisher = rowFinisher;
@@ -115,7 +119,7 @@ public final class RowCoalescer implements CellReceiver {
 
   void finishRow(ByteString key) {
     if (isPassingThrough) {
-      rowFinisher.accept(key);
+      rowFinisher.finishRow(key, /* isJoined= */ false);
     } else if (columnCount > 0 && acceptsKey(key)) {
       startSamples(columns, columnCount, timestamp, 0);
       batchTimestamp = timestamp;
@@ -202,7 +206,7 @@ public final class RowCoalescer implements CellReceiver {
       if (batchDirection > 0) {
         batchHistories.forEach(CellHistory::reverseWords);
       }
-      rowFinisher.accept(batchKey);
+      rowFinisher.finishRow(batchKey, /* isJoined= */ true);
       batchKey = null;
     }
   }

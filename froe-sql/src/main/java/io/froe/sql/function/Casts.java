@@ -117,7 +117,7 @@ public final class Casts {
           value instanceof Boolean isTrue
               ? (Object) (isTrue ? 1L : 0L)
               : roundToInteger((Double) value);
-      case FLOAT32 -> roundToFloat(((Number) value).doubleValue());
+      case FLOAT32 -> checkFloat(((Number) value).floatValue(), ((Number) value).doubleValue());
       case FLOAT64 -> ((Number) value).doubleValue();
       case TIMESTAMP -> (Long) value * Timestamps.MICROS_PER_DAY;
       case DATE -> Math.floorDiv((Long) value, Timestamps.MICROS_PER_DAY);
@@ -137,7 +137,10 @@ public final class Casts {
       case DATE -> Timestamps.parseDate(trimmedText);
       default -> {
         Double number = parseFloat(Ascii.toLowerCase(trimmedText));
-        yield number != null && target.kind() == Kind.FLOAT32 ? roundToFloat(number) : number;
+        // The float nearest to the double is not always the one nearest to the text.
+        yield number != null && target.kind() == Kind.FLOAT32 && Double.isFinite(number)
+            ? checkFloat(Float.parseFloat(trimmedText), number)
+            : number;
       }
     };
   }
@@ -171,8 +174,8 @@ public final class Casts {
         : null;
   }
 
-  private static @Nullable Double roundToFloat(double value) {
-    double result = (float) value;
+  /** Returns null if {@code result} has overflowed in its conversion from {@code value}. */
+  private static @Nullable Double checkFloat(double result, double value) {
     return Double.isInfinite(result) && Double.isFinite(value) ? null : result;
   }
 }

@@ -64,7 +64,7 @@ public enum DatePart {
 
   ZonedDateTime truncateTime(ZonedDateTime time) {
     return compareTo(DAY) < 0
-        ? time.truncatedTo(getUnit())
+        ? time.withFixedOffsetZone().truncatedTo(getUnit())
         : truncateDate(time.toLocalDate()).atStartOfDay(time.getZone());
   }
 

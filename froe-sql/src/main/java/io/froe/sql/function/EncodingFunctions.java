@@ -6,10 +6,15 @@ import static io.froe.sql.value.SqlType.FLOAT64;
 import static io.froe.sql.value.SqlType.INT64;
 import static io.froe.sql.value.SqlType.STRING;
 
+import com.google.common.base.CharMatcher;
 import com.google.protobuf.ByteString;
 import io.froe.sql.value.QueryException;
 import io.froe.sql.value.QueryMeter;
 import io.froe.sql.value.SqlType;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
@@ -17,6 +22,8 @@ import java.util.function.Function;
 
 /** Functions that decode the bytes of cells. */
 final class EncodingFunctions {
+  private static final CharMatcher ASCII_WHITESPACE = CharMatcher.anyOf(" \t\n\u000b\f\r");
+
   private EncodingFunctions() {}
 
   static void addFunctions(FunctionCatalog catalog) {
@@ -33,14 +40,14 @@ final class EncodingFunctions {
         FLOAT32,
         (ByteString bytes) ->
             (double) Float.intBitsToFloat((int) decodeBigEndian(bytes, Float.BYTES)));
-    catalog.addUnary("SAFE_CONVERT_BYTES_TO_STRING", BYTES, STRING, ByteString::toStringUtf8);
+    catalog.addUnary("SAFE_CONVERT_BYTES_TO_STRING", BYTES, STRING, EncodingFunctions::decodeUtf8);
     addTextEncoding(
         catalog,
         "HEX",
         HexFormat.of()::formatHex,
         text -> HexFormat.of().parseHex(text.length() % 2 == 0 ? text : "0" + text));
     addTextEncoding(
-        catalog, "BASE64", Base64.getEncoder()::encodeToString, Base64.getDecoder()::decode);
+        catalog, "BASE64", Base64.getEncoder()::encodeToString, text -> Base64.getDecoder().decode(ASCII_WHITESPACE.removeFrom(text)));
     for (SqlType type : List.of(STRING, BYTES)) {
       catalog.addWithDefault(
           "JSON_VALUE", "$", new Overload(List.of(type, STRING), STRING, JsonValueEvaluator::new));
@@ -73,6 +80,21 @@ final class EncodingFunctions {
                 "cannot decode " + ValueText.formatLiteral(STRING, text) + " as " + name);
           }
         });
+  }
+
+  /** Each invalid byte becomes U+FFFD, where Java has one for a whole truncated character. */
+  private static String decodeUtf8(ByteString bytes) {
+    if (bytes.isValidUtf8()) {
+      return bytes.toStringUtf8();
+    }
+    CharsetDecoder decoder = StandardCharsets.UTF_8.newDecoder();
+    ByteBuffer input = bytes.asReadOnlyByteBuffer();
+    CharBuffer output = CharBuffer.allocate(bytes.size());
+    while (decoder.decode(input, output, /* endOfInput= */ true).isError()) {
+      input.position(input.position() + 1);
+      output.put('\ufffd');
+    }
+    return output.flip().toString();
   }
 
   private static long decodeBigEndian(ByteString bytes, int expectedLength) {

@@ -51,7 +51,7 @@ final class MathFunctions {
     addNumericFunction(catalog, "+", value -> value, value -> value);
     addNumericFunction(catalog, "-", Math::negateExact, value -> -value);
     addNumericFunction(catalog, "ABS", Math::absExact, Math::abs);
-    addNumericFunction(catalog, "SIGN", Long::signum, Math::signum);
+    addNumericFunction(catalog, "SIGN", Long::signum, value -> value == 0 ? 0 : Math.signum(value));
     addFloatFunction(catalog, "FLOOR", Math::floor);
     addFloatFunction(catalog, "CEIL", Math::ceil);
     addFloatFunction(catalog, "SQRT", Math::sqrt);

@@ -23,7 +23,11 @@ final class TimestampFormat {
         Timestamps.convertToTime(micros, ZoneOffset.UTC));
   }
 
-  static String formatTime(String format, ZonedDateTime time) {
+  /** An offset is printed in whole minutes, so the time is that of the truncated offset. */
+  static String formatTime(String format, ZonedDateTime zonedTime) {
+    ZonedDateTime time =
+        zonedTime.withZoneSameInstant(
+            ZoneOffset.ofTotalSeconds(zonedTime.getOffset().getTotalSeconds() / 60 * 60));
     return ELEMENT
         .matcher(format)
         .replaceAll(element -> Matcher.quoteReplacement(formatElement(element.group(1), time)));

@@ -27,7 +27,7 @@ public final class PlanFingerprint {
    * Must be raised with each change that a plan does not show: of the result of a function, of the
    * state of an accumulator or a stage, or of the encoding of values.
    */
-  public static final int ENGINE_REVISION = 2;
+  public static final int ENGINE_REVISION = 3;
 
   private final Hasher hasher = Hashing.murmur3_128().newHasher();
   private final QueryMeter meter;

@@ -41,6 +41,13 @@ public final class QueryException extends RuntimeException {
     return code == Code.OUT_OF_RANGE;
   }
 
+  /** Returns this error with {@code detail} after its cause, and before its position. */
+  public QueryException withDetail(String detail) {
+    int index = hasPosition ? getMessage().lastIndexOf(" [at ") : getMessage().length();
+    return new QueryException(
+        code, new StringBuilder(getMessage()).insert(index, ", " + detail).toString(), hasPosition);
+  }
+
   /** Returns this error with {@code position}, unless it has one. */
   public QueryException withPosition(Position position) {
     return hasPosition
