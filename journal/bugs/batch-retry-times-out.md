@@ -6,8 +6,12 @@
 
 **Cause.** While an entry is compared with its row, the owner rejects the row's later entries, so each costs a round trip and a backoff.
 
-**Open.** In one attempt, the owner kept the row's later entries and continued with them after each comparison. It was undone, because no test showed a gain: 1,500 small entries passed in 2 s with and without it, and 200 entries of 300 mutations on a link with a delay of 5 ms timed out in both cases. On real processes without it, one retry of 2,000 entries for distinct columns succeeded in 3.2 s.
+**Fix.** The owner keeps the row's later entries, and starts each as soon as its predecessor is in the log's queue. They share one arrival time, so none waits for a round trip, a backoff, a ping or a sync. An entry that is rejected for now still rejects all later ones.
 
-**Test.** `BatchOrderTest.answersTheNumberedRetryOfManyEntriesWithinItsTimeout`, expected to fail: 375 of 1,500 entries for three rows succeed in 2 s, and the others report a pending earlier entry. `acceptsEachRepeatedEntry` has its controls: all succeed in 2 s without the retry's number, and in 60 s with it.
+An earlier attempt of this kind was undone because no test showed a gain. Its tests had their rows in a memtable, where a comparison ends at once.
 
-The rows must be in a file. A comparison with a row in a memtable ends at once in the simulation, where 3,000 entries for one row then pass. The undone attempt was not run against this test. An earlier version of the test failed for another reason: its entries overwrote each other, so their retries rightly got `UNKNOWN`.
+**Open.** Each comparison reads its row again. If the block cache keeps nothing, as in the simulation, that takes 4 ms. One read for all entries would need a snapshot that follows the entries' own edits.
+
+**Test.** `BatchOrderTest.acceptsEachRepeatedEntry`: 1,500 entries for three rows now succeed in 3 s. `answersTheNumberedRetryOfManyEntriesWithinItsTimeout` is still expected to fail: 1,255 of them succeed in 2 s, where 375 did. On real processes, one retry of 2,000 entries for a compacted row took 0.8 s.
+
+**Cost.** Reasoned: the response of a request waits for all its comparisons, until its attempts expire at most. The owner retains the waiting entries, up to 1 MiB for each row, which only their sender's buffer bounds.

@@ -6,6 +6,10 @@
 
 **Cause.** The comparisons outlast the attempts' expiry. The rejected entries then exceed the hold buffer, or find their destination's buffer filled by their own call.
 
-**Open.** In one attempt, expired entries kept their admission, as deferred ones do. Two of three retries of 80,000 entries still had entries with `UNAVAILABLE`, so it was not kept. First attempts may be refused too, so the cause may not be limited to the comparisons.
+**Fix.** An entry of a numbered retry that its owner has rejected keeps its admission, as a deferred one does: it has the deferred writes' part of the hold buffer, and returns to its destination's buffer without a check. A refusal of new entries no longer includes the admitted ones that are dispatched with them.
 
-**Test.** `LargeBatchTest.acceptsLoneRetryWhoseAttemptsExpire`, expected to fail.
+An earlier attempt did so only for expired entries, and two of three retries of 80,000 entries still had failures. Covering every backoff still left 6,433 failures in one of three, for rows that were reserved, presumably by the comparisons of the expired attempt. Those entries now keep their admission too.
+
+**Test.** `LargeBatchTest.acceptsLoneRetryWhoseAttemptsExpire`, which failed before.
+
+**Cost.** Reasoned: such retries can fill the part of the hold buffer for deferred writes. Small calls have a reserve beside it.

@@ -12,7 +12,11 @@ Two related faults were found by reading. A status that waits for an attempt's e
 
 Sorting each response in the server was rejected: it misses statuses in different responses, a stream that breaks between them, and `froe-client`.
 
-**Limit.** An owner remembers no refusal. If the response with one is lost, and its cause ends before the retry, as when the missing family is created, that entry follows the later ones that were applied.
+**A lost refusal.** An owner remembers no refusal. If the response with one was lost, and its cause ended before the retry, as when the missing family was created, that entry followed the later ones that were applied. Now the owner first looks up the tokens of a row's entries. It refuses a new one before an applied one with `FAILED_PRECONDITION`, which a sender with an unknown attempt reports as `UNKNOWN`. The tests are `BatchOrderTest.appliesNoRefusedEntry*`. The reasoned cost is a second lookup for each entry of a repeated row, except in first attempts with Froe's own tokens.
+
+Rejecting a refused entry's successors until the sender knows of it was rejected by reasoning. It costs a round trip for each refusal, and Google's clients do not tell what they have received.
+
+**Open.** The lookup covers one request. A retry by one of Google's clients can have over 1 MiB of the row's entries between the two, or have no tokens. `appliesNoRefusedEntryBehindALaterOneInAnotherRequest` is expected to fail.
 
 **Test.** `BatchOrderTest.keepsTheOrderInTheRetryOfAnExpiredBatch`, `reportsTheEntriesOfAnEndedCallInTheirOrder` and `reportsNoRetryableStatusBeforeAnAppliedEntry`, and `WriteCallTest`.
 

@@ -10,9 +10,15 @@
 
 Calling every `thenCompose` function was rejected by reasoning: a loop of writes, each of which refuses the cancellation, would never stop. For the same reason a `ChangeReader` now accepts the cancellation of a read that has no page yet. Its cursors have not moved then.
 
+`applyToEither`, `acceptEither` and `runAfterEither` did not stop their other side. They now stop both, and deliver the first outcome that is not their own cancellation.
+
 **Open.** A `thenCombine` whose other side is cancelled or pending has no result, so the page is only in the read's own future. Such a stage can report a `CompletionException` with a cancellation instead of the `TimeoutException`.
 
 A stage's timeout that fires after a write has completed is an ordinary timeout, since a slow function must stay bounded. In a rerun with about 2,300 batches of each kind, `TimeoutException` came with an applied write 27 times for `thenApplyAsync` and 36 times for `thenCombine`, and never for the write's own future, `copy` or `thenApply`. No write was applied late.
+
+That cannot be fixed while a timeout bounds a function. After the write's completion, the stage has only two outcomes: the function's result, which may never come, and the program's own exception. Waiting for a queued function would let a stuck executor hang every timeout. `ClientFutureTest.reportsAWriteThatCompletedBeforeTheTimeoutOfItsQueuedStage` is expected to fail.
+
+A `handle` function also runs after a timeout, and a call that it starts is a new one. Skipping it would skip the program's cleanup.
 
 **Test.** `ClientFutureTest.deliversAPageThroughQueuedStages` and its neighbors, and `ProgramCompletionTest.everyScannerDeliversItsPageToAQueuedStage`. Two tests that expected `ChangeReader` to refuse a cancellation now expect the next read to deliver the changes.
 

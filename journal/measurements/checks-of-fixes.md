@@ -21,7 +21,7 @@ No check has tried 2f6dfcb5, the fixes for [a running rejoin](../bugs/copy-prece
 |---|---|
 | Recovery | One run of the stalled standby's case seemed not to heal in 60 s. The verdict can show an old takeover error, says that a NameNode outage stops requests after 20 s, and can be `critical` for a move beside a disconnected server |
 | HDFS | `HealthMonitor`'s trial file avoids no refusing DataNode |
-| Clients | `ClientFuture` does not follow the other stage of `applyToEither`. A `handle` that retries is not stopped by a timeout. A `KeyboardInterrupt` skips the Python package's delay. Evictions from `ArrivalTimes` may defer a slow client without a conflict. A relay counts 64 KB for any unary response |
+| Clients | A `KeyboardInterrupt` skips the Python package's delay. Evictions from `ArrivalTimes` may defer a slow client without a conflict. A relay counts 64 KB for any unary response |
 | SQL | `TO_HEX`, `TO_BASE64` and casts count their result after its allocation. Isolation names a query by its text alone, and does not cover the receiving server |
 | Collectors | OTLP points with `job=x` and with `exported_job=x` merge. A line that is cut inside a string can swallow the next ones. `/api/v1/labels` refuses Prometheus's maximal `end`. 16 concurrent `/api/v1/series` calls for 50,000 series all got 503 |
 | Rollups | A chained integer sum is absent if one finer sum overflows. An unobserved clock jump may skip intervals. `markLostEdits` skips a deleted rollup, which can be undeleted |

@@ -2,8 +2,10 @@ package io.froe.client;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Throwables;
 import io.froe.runtime.CancellableFutures;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
@@ -11,6 +13,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -193,6 +196,85 @@ final class ClientFuture<T extends @Nullable Object> extends CompletableFuture<T
   public CompletableFuture<Void> runAfterBothAsync(
       CompletionStage<?> other, Runnable action, Executor executor) {
     return addSource(super.runAfterBothAsync(other, action, executor), other);
+  }
+
+  @Override
+  public <U extends @Nullable Object> CompletableFuture<U> applyToEither(
+      CompletionStage<? extends T> other, Function<? super T, U> function) {
+    return ClientFuture.<T>selectFirst(this, other).thenApply(function);
+  }
+
+  @Override
+  public <U extends @Nullable Object> CompletableFuture<U> applyToEitherAsync(
+      CompletionStage<? extends T> other, Function<? super T, U> function) {
+    return ClientFuture.<T>selectFirst(this, other).thenApplyAsync(function);
+  }
+
+  @Override
+  public <U extends @Nullable Object> CompletableFuture<U> applyToEitherAsync(
+      CompletionStage<? extends T> other, Function<? super T, U> function, Executor executor) {
+    return ClientFuture.<T>selectFirst(this, other).thenApplyAsync(function, executor);
+  }
+
+  @Override
+  public CompletableFuture<Void> acceptEither(
+      CompletionStage<? extends T> other, Consumer<? super T> action) {
+    return ClientFuture.<T>selectFirst(this, other).thenAccept(action);
+  }
+
+  @Override
+  public CompletableFuture<Void> acceptEitherAsync(
+      CompletionStage<? extends T> other, Consumer<? super T> action) {
+    return ClientFuture.<T>selectFirst(this, other).thenAcceptAsync(action);
+  }
+
+  @Override
+  public CompletableFuture<Void> acceptEitherAsync(
+      CompletionStage<? extends T> other, Consumer<? super T> action, Executor executor) {
+    return ClientFuture.<T>selectFirst(this, other).thenAcceptAsync(action, executor);
+  }
+
+  @Override
+  public CompletableFuture<Void> runAfterEither(CompletionStage<?> other, Runnable action) {
+    return ClientFuture.<@Nullable Object>selectFirst(this, other).thenRun(action);
+  }
+
+  @Override
+  public CompletableFuture<Void> runAfterEitherAsync(CompletionStage<?> other, Runnable action) {
+    return ClientFuture.<@Nullable Object>selectFirst(this, other).thenRunAsync(action);
+  }
+
+  @Override
+  public CompletableFuture<Void> runAfterEitherAsync(
+      CompletionStage<?> other, Runnable action, Executor executor) {
+    return ClientFuture.<@Nullable Object>selectFirst(this, other).thenRunAsync(action, executor);
+  }
+
+  /** A side that a withdrawal has cancelled does not count, since the other may still run. */
+  private static <V extends @Nullable Object> CompletableFuture<V> selectFirst(
+      CompletionStage<? extends V> left, CompletionStage<? extends V> right) {
+    List<CompletionStage<? extends V>> sides = List.of(left, right);
+    List<PendingWork> sideWorks = List.of(getPendingWork(left), getPendingWork(right));
+    PendingWork pairWork = new PendingWork(sideWorks);
+    ClientFuture<V> first = new ClientFuture<>(pairWork);
+    AtomicBoolean isSelected = new AtomicBoolean();
+    for (int index = 0; index < sides.size(); index++) {
+      PendingWork sideWork = sideWorks.get(index);
+      sides
+          .get(index)
+          .whenComplete(
+              (value, failure) ->
+                  pairWork.runAfterWithdrawalIf(
+                      failure != null
+                          && Throwables.getRootCause(failure) instanceof CancellationException,
+                      () -> {
+                        if (isSelected.compareAndSet(false, true)) {
+                          pairWork.replaceSource(sideWork);
+                          first.deliverOutcome(value, failure);
+                        }
+                      }));
+    }
+    return first;
   }
 
   private void deliverOutcome(T value, @Nullable Throwable failure) {

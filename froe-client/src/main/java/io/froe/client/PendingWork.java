@@ -150,6 +150,19 @@ final class PendingWork {
     }
   }
 
+  /** Runs {@code task} now, or if {@code condition} holds, after this node's withdrawal. */
+  void runAfterWithdrawalIf(boolean condition, Runnable task) {
+    CompletableFuture<Void> awaitedWithdrawal;
+    synchronized (this) {
+      awaitedWithdrawal = condition ? withdrawal : null;
+    }
+    if (awaitedWithdrawal == null) {
+      task.run();
+    } else {
+      awaitedWithdrawal.thenRun(task);
+    }
+  }
+
   private void stopWork(CompletableFuture<Void> newWithdrawal, Runnable stopListener) {
     List<CompletableFuture<?>> operations = new ArrayList<>();
     List<CompletableFuture<?>> stops = new ArrayList<>();
@@ -233,7 +246,7 @@ final class PendingWork {
   }
 
   /** Returns the withdrawal that has missed {@code source}, if there is one. */
-  private synchronized @Nullable CompletableFuture<Void> replaceSource(PendingWork source) {
+  synchronized @Nullable CompletableFuture<Void> replaceSource(PendingWork source) {
     sources = List.of(source);
     return withdrawal;
   }

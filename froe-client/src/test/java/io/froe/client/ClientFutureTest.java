@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class ClientFutureTest {
   private static final Executor DIRECT = Runnable::run;
@@ -280,6 +281,48 @@ final class ClientFutureTest {
     write.operation.complete("applied");
 
     assertThat(stage).isCompletedWithValue("own");
+  }
+
+  @Test
+  void stopsBothOperationsOfAnEitherStageBeforeItsTimeout() {
+    Write other = new Write();
+    CompletableFuture<String> stage = write.future.applyToEither(other.future, String::trim);
+
+    stage.complete("own");
+    assertThat(other.withdrawal).isDone();
+    CancellableFutures.completeAsCancelled(write.operation);
+    assertThat(stage).isNotDone();
+    CancellableFutures.completeAsCancelled(other.operation);
+
+    assertThat(stage).isCompletedWithValue("own");
+  }
+
+  @Test
+  void deliversTheOutcomeOfTheOtherSideOfAnEitherStage() {
+    Write other = new Write();
+    CompletableFuture<String> stage =
+        write.future.applyToEitherAsync(other.future, String::trim, queuedTasks::add);
+
+    stage.complete("own");
+    CancellableFutures.completeAsCancelled(write.operation);
+    other.operation.complete("applied");
+    runQueuedTasks();
+
+    assertThat(stage).isCompletedWithValue("applied");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/stage-timeout-drops-changes.md",
+      withExceptions = AssertionError.class)
+  void reportsAWriteThatCompletedBeforeTheTimeoutOfItsQueuedStage() {
+    CompletableFuture<String> stage = write.future.thenApplyAsync(String::trim, queuedTasks::add);
+    write.operation.complete("applied");
+
+    stage.completeExceptionally(new TimeoutException());
+    runQueuedTasks();
+
+    assertThat(describeOutcome(stage)).isEqualTo("applied");
   }
 
   private void runQueuedTasks() {

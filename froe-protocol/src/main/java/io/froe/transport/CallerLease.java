@@ -126,6 +126,13 @@ public final class CallerLease {
         getAgeNanos(), minRoundTripNanos + Math.min(timeoutNanos / 4, DURATION_NANOS / 2));
   }
 
+  /**
+   * Returns the network's part of {@link #estimateTransitNanos}, up to a quarter of the timeout.
+   */
+  public long estimateNetworkTransitNanos(long timeoutNanos) {
+    return Math.min(getAgeNanos(), Math.min(minRoundTripNanos, timeoutNanos / 4));
+  }
+
   /** Returns the monotonic time from which the client may have repeated its calls elsewhere. */
   public long getExpiryNanos() {
     return expiryNanos;

@@ -94,7 +94,9 @@ final class AttemptValidities {
   /** A conditional write may compute for seconds, so the lease bounds only its arrival. */
   private int startAttempt(Operation operation, long startNanos) {
     long timeoutNanos =
-        Math.min(computeAttemptTimeout(operation), operation.getCall().deadlineNanos - startNanos);
+        Math.min(
+            computeAttemptTimeout(operation),
+            operation.getCall().attemptDeadlineNanos - startNanos);
     if (!operation.isConditional()) {
       timeoutNanos = Math.min(timeoutNanos, computeLeaseTimeout(operation, startNanos));
     }

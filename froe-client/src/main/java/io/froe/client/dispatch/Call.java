@@ -11,6 +11,10 @@ import org.jspecify.annotations.Nullable;
 abstract class Call {
   final String tableName;
   final long deadlineNanos;
+
+  /** No attempt of a write is valid from this time, which is not after the deadline. */
+  final long attemptDeadlineNanos;
+
   final DeadlineTracker deadlineTracker;
 
   /** Null if the caller is in this process, or the call changes nothing. */
@@ -44,6 +48,7 @@ abstract class Call {
     hasCallerEnded = caller == null ? () -> false : caller.hasEnded();
     this.tableName = tableName;
     this.deadlineNanos = deadlineNanos;
+    attemptDeadlineNanos = deadlineNanos - (caller == null ? 0 : caller.expiryMarginNanos());
   }
 
   /** Returns whether the caller is gone, also if its cancellation still waits for a thread. */

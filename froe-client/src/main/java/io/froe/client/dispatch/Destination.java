@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,6 +114,14 @@ final class Destination {
 
   /** Sends or queues {@code entries}, which belong to one table. */
   void submitEntries(List<WriteCall.Entry> entries) {
+    if (Iterables.any(entries, this::hasAdmitted) && !Iterables.all(entries, this::hasAdmitted)) {
+      // A refusal of the new entries must not fail the admitted ones.
+      entries.stream()
+          .collect(Collectors.partitioningBy(this::hasAdmitted))
+          .values()
+          .forEach(this::submitEntries);
+      return;
+    }
     long payloadBytes = 0;
     long bytes = 0;
     for (WriteCall.Entry entry : entries) {
@@ -303,6 +312,9 @@ final class Destination {
         continue;
       }
       entries.add(entry);
+      if (entry.isMarkedRetry()) {
+        entry.admittingOwner = server.getIncarnation();
+      }
       if (entry.sequenceMember != null) {
         entry.sequenceMember.getSequence().startFollowers(entry, entries);
       }

@@ -362,6 +362,12 @@ public final class Dispatcher implements AutoCloseable {
       return null;
     }
     operation.state.setRoute(route, table.getTable().getSchemaVersion());
+    if (nowNanos - call.attemptDeadlineNanos >= 0) {
+      // An attempt would have expired. The status waits for the deadline, like those of others.
+      operation.state.countRetry();
+      holdQueue.holdOperation(operation, HoldTrigger.BACKOFF, operation.getDelayCause());
+      return null;
+    }
     if (AttemptValidities.getRemainingLeaseNanos(call, nowNanos) <= 0) {
       operation.state.countRetry();
       holdQueue.holdOperation(

@@ -105,7 +105,7 @@ final class HoldQueue {
     synchronized (this) {
       // Writes of unknown outcome get more room, because their failure is not retryable.
       isFull =
-          heldBytes - (trigger == HoldTrigger.DEFERRAL ? 0 : heldDeferredBytes)
+          heldBytes - (keepsAdmission(operation, trigger) ? 0 : heldDeferredBytes)
                   >= (operation.state.hasUnknownAttempt() ? 2 * limitBytes : limitBytes)
               && !hasReserve(operation, trigger);
       if (!isFull) {
@@ -161,7 +161,7 @@ final class HoldQueue {
   }
 
   private boolean hasReserve(Operation operation, HoldTrigger trigger) {
-    if (trigger == HoldTrigger.DEFERRAL) {
+    if (keepsAdmission(operation, trigger)) {
       // These writes have just left a destination's buffer, and return to it in a round trip.
       return heldDeferredBytes < limitBytes + operation.getCall().memoryBytes
           || (hasSmallCall(operation) && heldSmallDeferredBytes < limitBytes / RESERVE_DIVISOR);
@@ -169,6 +169,16 @@ final class HoldQueue {
     return operation.state.isWrite()
         ? isMoving(trigger) && heldMovingWriteBytes < limitBytes / RESERVE_DIVISOR
         : heldReadBytes < limitBytes / RESERVE_DIVISOR;
+  }
+
+  /**
+   * Without any other load, the comparisons of a large marked retry outlast its attempts, and
+   * reserve the rows of the next ones.
+   */
+  private static boolean keepsAdmission(Operation operation, HoldTrigger trigger) {
+    return trigger == HoldTrigger.DEFERRAL
+        || ((trigger == HoldTrigger.SERVER_BACKOFF || trigger == HoldTrigger.PAUSE_END)
+            && operation.isMarkedRetry());
   }
 
   private boolean hasSmallCall(Operation operation) {
@@ -185,11 +195,11 @@ final class HoldQueue {
     heldBytes += bytes;
     if (!operation.state.isWrite()) {
       heldReadBytes += bytes;
-    } else if (isMoving(trigger)) {
-      heldMovingWriteBytes += bytes;
-    } else if (trigger == HoldTrigger.DEFERRAL) {
+    } else if (keepsAdmission(operation, trigger)) {
       heldDeferredBytes += bytes;
       heldSmallDeferredBytes += hasSmallCall(operation) ? bytes : 0;
+    } else if (isMoving(trigger)) {
+      heldMovingWriteBytes += bytes;
     }
   }
 

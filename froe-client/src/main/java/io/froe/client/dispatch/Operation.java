@@ -64,6 +64,11 @@ abstract class Operation {
     return !state.isWrite() || tokenBlock != null;
   }
 
+  /** Returns whether this is a caller's retry without a token, which its owner must compare. */
+  boolean isMarkedRetry() {
+    return false;
+  }
+
   /** Returns null unless the call has other entries for the row, which must keep their order. */
   RowSequence.@Nullable Member findSequenceMember() {
     return null;
@@ -110,6 +115,10 @@ abstract class Operation {
     lastDelayCause = cause;
   }
 
+  final String getDelayCause() {
+    return Objects.requireNonNullElse(lastDelayCause, "the range's owner has not answered");
+  }
+
   /** Returns whether the caller still waits, and must be given the result. */
   final boolean markSucceeded() {
     if (getCall().tableId == 0) {
@@ -136,9 +145,7 @@ abstract class Operation {
   /** Fails the operation from any thread. Its owner discards it later. */
   final void abort(String cause) {
     if (!state.isCompleted()) {
-      String delayCause =
-          Objects.requireNonNullElse(lastDelayCause, "the range's owner has not answered");
-      reportFailure(state.markFailed(Code.UNAVAILABLE_VALUE, cause + ": " + delayCause));
+      reportFailure(state.markFailed(Code.UNAVAILABLE_VALUE, cause + ": " + getDelayCause()));
     }
   }
 

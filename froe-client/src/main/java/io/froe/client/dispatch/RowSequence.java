@@ -169,7 +169,12 @@ final class RowSequence {
       }
     }
     if (leader != null) {
-      leader.entry.admittingOwner = leader.pendingHold == null ? admittingOwner : 0;
+      if (leader.pendingHold == null) {
+        leader.entry.admittingOwner = admittingOwner;
+      } else {
+        leader.entry.admittingOwner =
+            leader.entry.isMarkedRetry() ? leader.entry.state.getRoute().getOwner() : 0;
+      }
       leaderStarter.startLeader(leader.entry, leader.pendingHold);
     }
   }

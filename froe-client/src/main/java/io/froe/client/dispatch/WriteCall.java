@@ -118,7 +118,10 @@ final class WriteCall extends Call {
 
     int followerPayloadBytes;
 
-    /** The server whose buffer has admitted this entry behind an earlier one of its row; or 0. */
+    /**
+     * The server whose buffer has admitted this entry behind an earlier one of its row, or as a
+     * marked retry; or 0.
+     */
     long admittingOwner;
 
     private long digest;
@@ -152,6 +155,11 @@ final class WriteCall extends Call {
     @Override
     boolean canResend() {
       return super.canResend() || !message.getIdempotency().getToken().isEmpty();
+    }
+
+    @Override
+    boolean isMarkedRetry() {
+      return WriteDigests.hasRetryMark(message);
     }
 
     @Override

@@ -26,11 +26,12 @@ import io.froe.storage.row.TableSchema;
 import io.froe.storage.token.WriteToken;
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,30 @@ import org.jspecify.annotations.Nullable;
  * take now is rejected, so it delays no other. Never blocks; used once.
  */
 final class WriteRowsHandler {
+  private static final Rejection PENDING_PREDECESSOR =
+      Rejections.createUnavailable("an earlier entry for the row is pending");
+  private static final Rejection APPLIED_SUCCESSOR =
+      Rejections.createPermanent(
+          Code.FAILED_PRECONDITION_VALUE,
+          "an earlier attempt has applied a later entry of the batch for the same row, which this"
+              + " entry must not follow");
+
+  /**
+   * A marked retry that is compared with its row, or an entry that waits behind one.
+   *
+   * @param admission completes once the next entry of the row is decided: with null if that may be
+   *     applied, or with its rejection
+   */
+  private record PendingEntry(
+      CompletableFuture<@Nullable Rejection> admission, CompletableFuture<RangeResponse> response) {
+    static PendingEntry createRejected(Rejection rejection) {
+      return new PendingEntry(
+          CompletableFuture.completedFuture(
+              rejection.getReason() == Rejection.Reason.PERMANENT ? null : rejection),
+          CompletableFuture.completedFuture(Rejections.createResponse(rejection)));
+    }
+  }
+
   private final RangeHost host;
   private final RequestScheduler scheduler;
   private final int entryCount;
@@ -53,6 +78,9 @@ final class WriteRowsHandler {
   /** The rejection for a follower of the last entry; null if that entry is settled. */
   private @Nullable Rejection followerRejection;
 
+  /** Null unless a follower of the last entry must wait for this {@link PendingEntry#admission}. */
+  private @Nullable CompletableFuture<@Nullable Rejection> pendingAdmission;
+
   WriteRowsHandler(
       RangeHost host,
       RequestScheduler scheduler,
@@ -66,7 +94,7 @@ final class WriteRowsHandler {
     this.nowMicros = nowMicros;
   }
 
-  /** Does not retain {@code request}, which no budget counts during the wait for the log. */
+  /** Retains no entry during the wait for the log, since no budget counts it then. */
   CompletableFuture<WriteRowsResponse> writeEntries(WriteRowsRequest request) {
     if (!validity.hasExpiry()) {
       return CompletableFuture.completedFuture(rejectRemainingEntries(Rejections.MISSING_EXPIRY));
@@ -86,6 +114,7 @@ final class WriteRowsHandler {
     }
     host.getRangeContext().getMemoryPool().getPacer().recordRequest(table.getTableId());
     MultiRangeWriter batch = new MultiRangeWriter(host.getRangeContext());
+    BitSet isSupersededByIndex = findSupersededEntries(table, request);
     Iterator<TokenRun> runs = request.getTokensList().iterator();
     TokenRun run = TokenRun.getDefaultInstance();
     int runStartIndex = 0;
@@ -107,8 +136,22 @@ final class WriteRowsHandler {
         followerCount++;
       } else {
         followerRejection = null;
+        pendingAdmission = null;
       }
-      Rejection rejection = addEntry(batch, table, request, index, cells, token, attempt);
+      boolean isSuperseded = isSupersededByIndex.get(index);
+      // A revoked attempt is validated, and never applied.
+      Rejection rejection =
+          addEntry(
+              batch,
+              table,
+              request,
+              index,
+              cells,
+              token,
+              isSuperseded ? attempt.withRevocation(() -> true) : attempt);
+      if (isSuperseded && rejection != null && rejection.getReason() == Rejection.Reason.EXPIRED) {
+        rejection = APPLIED_SUCCESSOR;
+      }
       if (rejection != null) {
         if (rejection.getReason() != Rejection.Reason.PERMANENT) {
           followerRejection = rejection;
@@ -135,6 +178,64 @@ final class WriteRowsHandler {
       }
     }
     return createResponse();
+  }
+
+  /**
+   * Finds the entries that are not applied although a later one of their row is. An earlier attempt
+   * has refused them, and the cause may have ended since.
+   */
+  private BitSet findSupersededEntries(TableSchema table, WriteRowsRequest request) {
+    BitSet isSupersededByIndex = new BitSet(0);
+    if (request.getFollowerIndexesCount() == 0) {
+      return isSupersededByIndex;
+    }
+    @Nullable WriteToken[] clientTokens = new WriteToken[entryCount];
+    int runStartIndex = 0;
+    for (TokenRun run : request.getTokensList()) {
+      for (int offset = 0; !run.getIsFirstAttempt() && offset < run.getEpochsCount(); offset++) {
+        clientTokens[runStartIndex + offset] = WriteTokens.findToken(run, offset);
+      }
+      runStartIndex += run.getEpochsCount();
+    }
+    Set<Integer> followerIndexes = new HashSet<>(request.getFollowerIndexesList());
+    Set<WriteToken> appliedTokens = new HashSet<>();
+    BitSet isNewByIndex = new BitSet(0);
+    for (int index = 0; index < entryCount; index++) {
+      if (!followerIndexes.contains(index)) {
+        isNewByIndex.clear();
+        if (!followerIndexes.contains(index + 1)) {
+          continue;
+        }
+      }
+      MutateRowsRequest.Entry entry = request.getEntries(index);
+      WriteToken token;
+      try {
+        token = selectToken(table, entry, clientTokens[index]);
+      } catch (InvalidRequestException invalidToken) {
+        continue; // The entry gets that refusal.
+      }
+      Range range = token == null ? null : host.findRange(table.getTableId(), entry.getRowKey());
+      if (token == null || token.isRetryMark() || range == null) {
+        continue;
+      }
+      if (!range.hasAppliedToken(token)) {
+        isNewByIndex.set(index);
+      } else if (appliedTokens.add(token)) {
+        isSupersededByIndex.or(isNewByIndex);
+        isNewByIndex.clear();
+      }
+    }
+    return isSupersededByIndex;
+  }
+
+  /** The caller's token covers its own retries as well as those of the forwarder. */
+  private @Nullable WriteToken selectToken(
+      TableSchema table, MutateRowsRequest.Entry entry, @Nullable WriteToken clientToken)
+      throws InvalidRequestException {
+    return entry.getIdempotency().getToken().isEmpty()
+        ? clientToken
+        : WriteTokens.convertExternalToken(
+            entry, nowMicros, table.getVersion(), host.getRangeContext().getTokenStamps());
   }
 
   /** Otherwise an entry could get the cells or the token of another. */
@@ -193,17 +294,19 @@ final class WriteRowsHandler {
       if (range == null) {
         return Rejections.WRONG_OWNER;
       }
-      // The caller's token covers its own retries as well as those of the forwarder.
-      WriteToken token =
-          entry.getIdempotency().getToken().isEmpty()
-              ? clientToken
-              : WriteTokens.convertExternalToken(
-                  entry, nowMicros, table.getVersion(), host.getRangeContext().getTokenStamps());
+      WriteToken token = selectToken(table, entry, clientToken);
 
       if (token != null
           && token.isRetryMark()
           && !RetriedWrite.isRepeatable(entry.getMutationsList())) {
         digest = 0; // The range then assumes that an earlier attempt was applied.
+      }
+      if (pendingAdmission != null) {
+        if (isCompact || token == null || !token.isRetryMark()) {
+          return PENDING_PREDECESSOR;
+        }
+        addPendingEntry(index, followEntry(pendingAdmission, range, entry, token, digest, attempt));
+        return null;
       }
       WriteOutcome outcome =
           batch.add(
@@ -215,8 +318,7 @@ final class WriteRowsHandler {
               digest,
               attempt);
       if (outcome == WriteOutcome.AMBIGUOUS_RETRY) {
-        retriesByIndex.put(
-            index, resolveRetry(range, entry, requireNonNull(token), digest, attempt));
+        addPendingEntry(index, resolveRetry(range, entry, requireNonNull(token), digest, attempt));
         return null;
       }
       return outcome == WriteOutcome.ACCEPTED
@@ -226,15 +328,82 @@ final class WriteRowsHandler {
       return Rejections.convertException(
           MutationTranslator.convertParseFailure(e), /* isWrite= */ true);
     } catch (InvalidRequestException | RuntimeException e) {
-      return e instanceof InvalidRequestException refusal
-              && !entry.getIdempotency().getToken().isEmpty()
-              && !host.getRangeContext().getClock().isWallClockSuspect()
-          ? Rejections.convertExternalTokenRefusal(refusal)
-          : Rejections.convertException(e, /* isWrite= */ true);
+      return convertRefusal(entry, e);
     }
   }
 
-  private CompletableFuture<RangeResponse> resolveRetry(
+  private void addPendingEntry(int index, PendingEntry entry) {
+    retriesByIndex.put(index, entry.response());
+    if (entry.admission().isDone()) {
+      pendingAdmission = null;
+      followerRejection = entry.admission().getNow(null);
+    } else {
+      pendingAdmission = entry.admission();
+    }
+  }
+
+  /** Starts a marked retry after the previous entry of its row, on the thread that admits that. */
+  private PendingEntry followEntry(
+      CompletableFuture<@Nullable Rejection> previousAdmission,
+      Range range,
+      MutateRowsRequest.Entry entry,
+      WriteToken retryMark,
+      long digest,
+      WriteAttempt attempt) {
+    CompletableFuture<PendingEntry> start =
+        previousAdmission.thenApply(
+            rejection ->
+                rejection == null
+                    ? startRetry(range, entry, retryMark, digest, attempt)
+                    : PendingEntry.createRejected(rejection));
+    return new PendingEntry(
+        start.thenCompose(PendingEntry::admission), start.thenCompose(PendingEntry::response));
+  }
+
+  /** Uses no state of this handler, so any thread may call it. */
+  private PendingEntry startRetry(
+      Range range,
+      MutateRowsRequest.Entry entry,
+      WriteToken retryMark,
+      long digest,
+      WriteAttempt attempt) {
+    MultiRangeWriter writer = new MultiRangeWriter(host.getRangeContext());
+    try {
+      WriteOutcome outcome =
+          writer.add(
+              range,
+              entry.getRowKey(),
+              entry.getMutationsList(),
+              /* compactCells= */ null,
+              retryMark,
+              digest,
+              attempt);
+      if (outcome == WriteOutcome.AMBIGUOUS_RETRY) {
+        return resolveRetry(range, entry, retryMark, digest, attempt);
+      }
+      if (outcome != WriteOutcome.ACCEPTED) {
+        return PendingEntry.createRejected(Rejections.convertOutcome(outcome, range.getState()));
+      }
+    } catch (InvalidRequestException | RuntimeException e) {
+      return PendingEntry.createRejected(convertRefusal(entry, e));
+    }
+    return new PendingEntry(
+        CompletableFuture.completedFuture(null),
+        writer
+            .commit()
+            .thenApply(unused -> RangeResponse.getDefaultInstance())
+            .exceptionally(Rejections::createLateResponse));
+  }
+
+  private Rejection convertRefusal(MutateRowsRequest.Entry entry, Exception failure) {
+    return failure instanceof InvalidRequestException refusal
+            && !entry.getIdempotency().getToken().isEmpty()
+            && !host.getRangeContext().getClock().isWallClockSuspect()
+        ? Rejections.convertExternalTokenRefusal(refusal)
+        : Rejections.convertException(failure, /* isWrite= */ true);
+  }
+
+  private PendingEntry resolveRetry(
       Range range,
       MutateRowsRequest.Entry entry,
       WriteToken retryMark,
@@ -245,7 +414,7 @@ final class WriteRowsHandler {
         .getCheckAndMutateBuilder()
         .setRowKey(entry.getRowKey())
         .addAllFalseMutations(entry.getMutationsList());
-    AtomicBoolean isCommitted = new AtomicBoolean();
+    CompletableFuture<@Nullable Rejection> admission = new CompletableFuture<>();
     CompletableFuture<RangeResponse> response =
         scheduler.runRequest(
             range,
@@ -261,20 +430,19 @@ final class WriteRowsHandler {
                       digest,
                       budget,
                       attempt);
-              isCommitted.set(true);
+              admission.complete(null);
               return result
                   .thenApply(unused -> RangeResponse.getDefaultInstance())
                   .exceptionally(Rejections::createLateResponse);
             });
-    if (!isCommitted.get()) {
-      // Followers that share a deferral pass together in the next request.
-      Rejection rejection = response.getNow(RangeResponse.getDefaultInstance()).getRejection();
-      followerRejection =
-          rejection.hasDeferral()
-              ? rejection
-              : Rejections.createUnavailable("an earlier entry for the row is pending");
-    }
-    return response;
+    // Followers that share a deferral pass together in the next request.
+    response.whenComplete(
+        (result, failure) ->
+            admission.complete(
+                failure == null && result.getRejection().hasDeferral()
+                    ? result.getRejection()
+                    : PENDING_PREDECESSOR));
+    return new PendingEntry(admission, response);
   }
 
   /** Returns a future with the result of {@code commit}, once the refused retries are recorded. */

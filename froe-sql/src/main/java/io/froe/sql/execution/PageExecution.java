@@ -3,12 +3,12 @@ package io.froe.sql.execution;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.froe.sql.function.ValueText;
 import io.froe.sql.plan.Operator;
 import io.froe.sql.plan.Operator.Limit;
 import io.froe.sql.plan.PlanFingerprint;
 import io.froe.sql.plan.QueryPlan;
 import io.froe.sql.plan.TableScan;
-import io.froe.sql.function.ValueText;
 import io.froe.sql.value.QueryException;
 import io.froe.sql.value.QueryMeter;
 import io.froe.sql.value.SqlType;

@@ -62,10 +62,7 @@ public final class RowCoalescer implements CellReceiver {
    * mayReorderRows}.
    */
   RowCoalescer(
-      TableScan scan,
-      RowBuilder builder,
-      boolean mayReorderRows,
-      RowFinisher rowFinisher) {
+      TableScan scan, RowBuilder builder, boolean mayReorderRows, RowFinisher rowFinisher) {
     this.builder = builder;
     this.mayReorderRows = mayReorderRows;
     this.rowFinisher = rowFinisher;

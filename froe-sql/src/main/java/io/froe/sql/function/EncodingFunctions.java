@@ -47,7 +47,10 @@ final class EncodingFunctions {
         HexFormat.of()::formatHex,
         text -> HexFormat.of().parseHex(text.length() % 2 == 0 ? text : "0" + text));
     addTextEncoding(
-        catalog, "BASE64", Base64.getEncoder()::encodeToString, text -> Base64.getDecoder().decode(ASCII_WHITESPACE.removeFrom(text)));
+        catalog,
+        "BASE64",
+        Base64.getEncoder()::encodeToString,
+        text -> Base64.getDecoder().decode(ASCII_WHITESPACE.removeFrom(text)));
     for (SqlType type : List.of(STRING, BYTES)) {
       catalog.addWithDefault(
           "JSON_VALUE", "$", new Overload(List.of(type, STRING), STRING, JsonValueEvaluator::new));

@@ -387,6 +387,11 @@ public final class Range {
         rowKey, operation, translator.getSchema(), token, attempt, budget);
   }
 
+  /** Also returns false for a token that the range has forgotten, or has not loaded yet. */
+  public boolean hasAppliedToken(WriteToken token) {
+    return stateMachine.hasAppliedToken(token);
+  }
+
   /**
    * Completes a write that got {@link WriteOutcome#AMBIGUOUS_RETRY}, unless that could undo a later
    * one. Failures mean the same as for {@link #checkAndMutate}.

@@ -6,6 +6,7 @@ import static io.froe.testing.simulation.AgedTable.NAME;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest.Modification;
 import com.google.bigtable.v2.BigtableGrpc;
 import com.google.bigtable.v2.Column;
 import com.google.bigtable.v2.MutateRowsRequest;
@@ -29,6 +30,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -126,16 +128,13 @@ final class BatchOrderTest {
     Map<Integer, String> failures = repeatAppliedBatch(/* attempt= */ 1, AgedTable.TIMEOUT);
 
     checkState(failures.size() < RETRIED_ENTRY_COUNT);
-    // A row's failures are its last entries. Only the first, for which they wait, may have expired.
+    // A row's failures are its last entries.
     failures.forEach(
         (index, message) ->
             checkState(
                 message.contains("the deadline passed")
                     && (index + ROW_COUNT >= RETRIED_ENTRY_COUNT
-                        || failures.containsKey(index + ROW_COUNT))
-                    && (message.contains("entry for the row is pending")
-                        || (message.contains("reached its range too late")
-                            && !failures.containsKey(index - ROW_COUNT))),
+                        || failures.containsKey(index + ROW_COUNT)),
                 "index=%s, message=%s",
                 index,
                 message));
@@ -144,7 +143,7 @@ final class BatchOrderTest {
 
   /** The same entries succeed without the retry's number, and with it if they have enough time. */
   @ParameterizedTest
-  @CsvSource({"0, 2", "1, 60"})
+  @CsvSource({"0, 2", "1, 3", "1, 60"})
   @Tag("full")
   void acceptsEachRepeatedEntry(int attempt, int timeoutSeconds) throws IOException {
     assertThat(repeatAppliedBatch(attempt, Duration.ofSeconds(timeoutSeconds))).isEmpty();
@@ -246,6 +245,91 @@ final class BatchOrderTest {
     cluster.getSimulation().await(startBatch("server-1", batch));
 
     assertThat(failuresByIndex).isEqualTo(Map.of(0, Code.UNKNOWN, 2, Code.DEADLINE_EXCEEDED));
+  }
+
+  /** The owner refuses the first entry, and applies the second, which deletes the row. */
+  @ParameterizedTest
+  @ValueSource(strings = {"server-1", DIRECT})
+  void appliesNoRefusedEntryBehindALaterOneAfterALostResponse(String endpoint) throws IOException {
+    MutateRowsRequest.Builder batch = createPutToNewFamilyAndDelete(/* fillerCount= */ 0);
+    cluster.getSimulation().await(startBatch(endpoint, batch));
+    failuresByIndex.clear();
+    cluster.getNetwork().injectFault("/WriteRows", NetworkFault.DROP_RESPONSE);
+    // The retries are lost until the family exists.
+    for (int index = 0; index < 20; index++) {
+      cluster.getNetwork().injectFault("/WriteRows", NetworkFault.DROP_REQUEST);
+    }
+    CompletableFuture<Void> call = startBatch(endpoint, batch);
+    cluster.getSimulation().runFor(Duration.ofMillis(20));
+    createNewFamily();
+    assertThat(call).isNotDone();
+
+    cluster.getSimulation().await(call);
+
+    assertThat(readNewRow()).isEmpty();
+    assertThat(failuresByIndex).isEqualTo(Map.of(0, Code.UNKNOWN));
+  }
+
+  @Test
+  void appliesNoRefusedEntryBehindALaterOneInACallersRetry() throws IOException {
+    assertThat(repeatBatchAfterNewFamily(/* fillerCount= */ 0)).isEmpty();
+    assertThat(failuresByIndex).isEqualTo(Map.of(0, Code.FAILED_PRECONDITION));
+  }
+
+  /** The retry of the first entry is in a request of its own. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/retried-batch-is-reversed.md",
+      withExceptions = AssertionError.class)
+  void appliesNoRefusedEntryBehindALaterOneInAnotherRequest() throws IOException {
+    assertThat(repeatBatchAfterNewFamily(/* fillerCount= */ 1)).isEmpty();
+  }
+
+  /** Returns the row after two calls with the same tokens, of which the first lacked a family. */
+  private Optional<Row> repeatBatchAfterNewFamily(int fillerCount) throws IOException {
+    MutateRowsRequest.Builder batch = createPutToNewFamilyAndDelete(fillerCount);
+    for (int index = 0; index < batch.getEntriesCount(); index++) {
+      batch
+          .getEntriesBuilder(index)
+          .getIdempotencyBuilder()
+          .setToken(ByteString.copyFromUtf8("entry-token-" + index));
+    }
+    cluster.getSimulation().await(startBatch("server-1", batch));
+    checkState(failuresByIndex.equals(Map.of(0, Code.NOT_FOUND)), failuresByIndex);
+    failuresByIndex.clear();
+    createNewFamily();
+    cluster.getSimulation().await(startBatch("server-1", batch));
+    return readNewRow();
+  }
+
+  /** Each filler is an entry of 1 MiB between the put and the delete. */
+  private static MutateRowsRequest.Builder createPutToNewFamilyAndDelete(int fillerCount) {
+    MutateRowsRequest.Builder batch = MutateRowsRequest.newBuilder().setTableName(NAME);
+    ByteString key = ByteString.copyFromUtf8("b-new");
+    for (int index = 0; index <= fillerCount; index++) {
+      batch
+          .addEntriesBuilder()
+          .setRowKey(key)
+          .addMutationsBuilder()
+          .getSetCellBuilder()
+          .setFamilyName(index == 0 ? "new" : FAMILY)
+          .setTimestampMicros(-1)
+          .setValue(ByteString.copyFrom(new byte[index == 0 ? 8 << 10 : 1 << 20]));
+    }
+    batch.addEntriesBuilder().setRowKey(key).addMutationsBuilder().getDeleteFromRowBuilder();
+    return batch;
+  }
+
+  private void createNewFamily() throws IOException {
+    Modification.Builder family = Modification.newBuilder().setId("new");
+    family.getCreateBuilder();
+    cluster.getSimulation().await(table.startModification(family));
+  }
+
+  private Optional<Row> readNewRow() throws IOException {
+    return cluster
+        .getSimulation()
+        .await(cluster.getClient().readRow(NAME, ByteString.copyFromUtf8("b-new")));
   }
 
   @Test

@@ -276,6 +276,21 @@ final class BusyRowTest {
     awaitAll(writes);
   }
 
+  /** The connection's last ping is 350 ms old, which is more than a tenth of the timeout. */
+  @Test
+  void failsNoWriteBeforeTheLastTenthOfItsTimeout() throws IOException {
+    cluster.getProcess("coordinator-0").crash();
+    cluster.getProcess("server-0").crash();
+    simulation.await(startWrite("server-1", "z", WriteKind.PUT, "v"));
+    simulation.runFor(Duration.ofMillis(350));
+
+    CompletableFuture<?> write = startWrite("server-1", ROW, WriteKind.PUT, "v");
+    simulation.runFor(TIMEOUT.multipliedBy(89).dividedBy(100));
+
+    assertThat(write).isNotDone();
+    assertThat(table.awaitCode(write)).isEqualTo(Code.UNAVAILABLE);
+  }
+
   @Test
   void completesWriteWhosePingStalledOnASlowConnection() throws IOException {
     Duration roundTrip = TIMEOUT.dividedBy(5);

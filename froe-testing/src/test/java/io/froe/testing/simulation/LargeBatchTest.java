@@ -28,7 +28,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One MutateRows call exceeds the buffers of its server. Server-0 owns its rows. */
 final class LargeBatchTest {
@@ -80,9 +79,6 @@ final class LargeBatchTest {
 
   /** The pause stands for the processor time of the comparisons, which the simulation lacks. */
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/large-retry-refused.md",
-      withExceptions = AssertionError.class)
   void acceptsLoneRetryWhoseAttemptsExpire() throws IOException {
     cluster.getSimulation().await(startBatch("server-1", 0, "b", ENTRY_COUNT, 1));
     checkState(failures.isEmpty());

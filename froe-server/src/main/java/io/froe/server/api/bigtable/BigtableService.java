@@ -34,7 +34,6 @@ import io.froe.client.scan.PageScanner;
 import io.froe.client.status.FroeException;
 import io.froe.protocol.RangeRequest;
 import io.froe.protocol.RangeResponse;
-import io.froe.rpc.server.lease.CallerConfirmer;
 import io.froe.runtime.Environment;
 import io.froe.runtime.memory.MemoryBudget;
 import io.froe.runtime.memory.MemoryPool;
@@ -112,7 +111,7 @@ public final class BigtableService extends BigtableGrpc.BigtableImplBase {
           dispatcher.writeRow(
               request,
               deadlines.computeDeadline(),
-              CallerConfirmer.findCaller(),
+              CallDeadlines.findCaller(),
               /* isCoalesced= */ true),
           unused -> MutateRowResponse.getDefaultInstance(),
           !request.getIdempotency().getToken().isEmpty(),
@@ -141,7 +140,7 @@ public final class BigtableService extends BigtableGrpc.BigtableImplBase {
       return;
     }
     long deadlineNanos = deadlines.computeDeadline();
-    RemoteCaller caller = CallerConfirmer.findCaller();
+    RemoteCaller caller = CallDeadlines.findCaller();
     CompletableFuture<Void> cancellation = new CompletableFuture<>();
     setCancelHandler(observer, () -> cancellation.complete(null));
     MutateRowsStream stream = new MutateRowsStream(environment, request, observer);
@@ -272,7 +271,7 @@ public final class BigtableService extends BigtableGrpc.BigtableImplBase {
       StreamObserver<R> observer) {
     sendResult(
         dispatcher.executeRequest(
-            request.build(), deadlines.computeDeadline(), CallerConfirmer.findCaller()),
+            request.build(), deadlines.computeDeadline(), CallDeadlines.findCaller()),
         converter,
         /* hasToken= */ false,
         observer);

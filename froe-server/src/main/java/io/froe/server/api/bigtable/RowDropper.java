@@ -10,7 +10,6 @@ import io.froe.protocol.RangeRequest;
 import io.froe.protocol.RangeResponse;
 import io.froe.protocol.TableDescriptor;
 import io.froe.protocol.keys.RowKeys;
-import io.froe.rpc.server.lease.CallerConfirmer;
 import io.froe.runtime.Failures;
 import io.froe.server.api.stream.ApiStatuses;
 import io.froe.storage.edit.ApiLimits;
@@ -83,7 +82,7 @@ public final class RowDropper {
     private final String tableName;
     private final LongSupplier deadlineSupplier;
     private final AtomicBoolean hasDroppedRows = new AtomicBoolean();
-    private final @Nullable RemoteCaller caller = CallerConfirmer.findCaller();
+    private final @Nullable RemoteCaller caller = CallDeadlines.findCaller();
     private final RequestGroup requests = new RequestGroup();
 
     Execution(String tableName, LongSupplier deadlineSupplier) {

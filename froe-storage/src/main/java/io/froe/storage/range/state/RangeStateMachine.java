@@ -25,6 +25,7 @@ import io.froe.storage.range.file.KeyBounds;
 import io.froe.storage.range.state.WriteAdmission.ServingStep;
 import io.froe.storage.row.TableSchema;
 import io.froe.storage.token.TokenTable;
+import io.froe.storage.token.WriteToken;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -260,6 +261,12 @@ public final class RangeStateMachine implements TokenExpirer.TokenHolder {
           edit,
           Math.max(transaction.getServerTimestamp(), timestamps.getNextTimestamp()));
       return result;
+    }
+  }
+
+  public boolean hasAppliedToken(WriteToken token) {
+    synchronized (lock) {
+      return tokens.hasApplied(token);
     }
   }
 

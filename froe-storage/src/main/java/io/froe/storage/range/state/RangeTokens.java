@@ -93,6 +93,10 @@ public final class RangeTokens {
     return table.isRenewedBy(token);
   }
 
+  boolean hasApplied(WriteToken token) {
+    return table.getStatus(token) == TokenTable.Status.APPLIED;
+  }
+
   /** Returns whether {@code token} could be in a data file whose tokens the table lacks. */
   boolean mayBeOnlyInFiles(WriteToken token) {
     // The creation time of a token without a stamp may differ between attempts.
