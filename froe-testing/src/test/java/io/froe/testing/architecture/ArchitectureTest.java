@@ -117,7 +117,7 @@ class ArchitectureTest {
   /** Programs add only the jar of froe-client to the class path of Google's client. */
   @Test
   void interceptorsNeedNoOtherModule() {
-    String interceptorClasses = "client\\.(\\w+Interceptor|OpenBatchEntries)";
+    String interceptorClasses = "client\\.(\\w+Interceptor|OpenBatchEntries|BatchOperation)";
     noClasses()
         .that()
         .haveNameMatching("io\\.froe\\." + interceptorClasses + ".*")
