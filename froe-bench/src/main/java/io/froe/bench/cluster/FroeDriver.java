@@ -17,6 +17,7 @@ import com.google.bigtable.v2.RowSet;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
+import com.google.rpc.Status;
 import io.froe.bench.driver.CellLayout;
 import io.froe.bench.driver.EntryWriter;
 import io.froe.bench.driver.SeriesTable;
@@ -44,6 +45,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
 /** Drives Froe through {@link FroeClient}. */
@@ -120,7 +122,7 @@ public class FroeDriver implements TableDriver, EntryWriter {
 
   @Override
   public CompletableFuture<BitSet> writeRows(byte[][] keys, byte[][] values) {
-    return mutateRows(keys, values, getTimestampMicros(), index -> {});
+    return mutateRows(keys, values, getTimestampMicros(), index -> {}, status -> {});
   }
 
   @Override
@@ -135,19 +137,23 @@ public class FroeDriver implements TableDriver, EntryWriter {
         .thenAccept(statuses -> statuses.forEach(EntryWriter::checkApplied));
   }
 
-  /** Like {@link #writeRows}, and reports the index of each row as soon as it is acknowledged. */
+  /** Like {@link #writeRows}, and reports the outcome of each row as soon as it is known. */
   public CompletableFuture<BitSet> writeObservedRows(
-      byte[][] keys, byte[][] values, IntConsumer onAcknowledged) {
-    return mutateRows(keys, values, getTimestampMicros(), onAcknowledged);
+      byte[][] keys, byte[][] values, IntConsumer onAcknowledged, Consumer<Status> onFailed) {
+    return mutateRows(keys, values, getTimestampMicros(), onAcknowledged, onFailed);
   }
 
   @Override
   public CompletableFuture<BitSet> replaceRows(byte[][] keys, byte[][] values) {
-    return mutateRows(keys, values, /* timestamp= */ 0, index -> {});
+    return mutateRows(keys, values, /* timestamp= */ 0, index -> {}, status -> {});
   }
 
   private CompletableFuture<BitSet> mutateRows(
-      byte[][] keys, byte[][] values, long timestamp, IntConsumer onAcknowledged) {
+      byte[][] keys,
+      byte[][] values,
+      long timestamp,
+      IntConsumer onAcknowledged,
+      Consumer<Status> onFailed) {
     MutateRowsRequest.Builder request = MutateRowsRequest.newBuilder().setTableName(tableName);
     for (int index = 0; index < keys.length; index++) {
       request.addEntries(
@@ -163,6 +169,7 @@ public class FroeDriver implements TableDriver, EntryWriter {
               if (status.getCode() == Code.OK_VALUE) {
                 onAcknowledged.accept(index);
               } else {
+                onFailed.accept(status);
                 synchronized (failedIndexes) {
                   failedIndexes.set(index);
                 }

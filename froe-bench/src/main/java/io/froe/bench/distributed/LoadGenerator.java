@@ -12,6 +12,7 @@ import io.froe.bench.load.LoadRunner;
 import io.froe.bench.load.OutputOptions;
 import io.froe.bench.load.Progress;
 import io.froe.bench.load.WriteLedger;
+import io.grpc.Status.Code;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;
@@ -33,7 +34,11 @@ final class LoadGenerator {
   record Interval(double startedAt, double endedAt) {}
 
   record Writes(
-      Interval interval, double rowP50Millis, double rowP99Millis, LatencyLog.Summary batches) {}
+      Interval interval,
+      double rowP50Millis,
+      double rowP99Millis,
+      LatencyLog.Summary batches,
+      Map<Code, WriteErrors.Summary> errors) {}
 
   private record Capacity(Interval interval, long rowsPerSecond) {}
 
@@ -106,7 +111,8 @@ final class LoadGenerator {
         new Interval(startedAt, getUnixSeconds()),
         LatencyLog.convertToMillis(rows.getValueAtPercentile(50)),
         LatencyLog.convertToMillis(rows.getValueAtPercentile(99)),
-        writes.getLatencies().summarizeInterval(startNanos, System.nanoTime()));
+        writes.getLatencies().summarizeInterval(startNanos, System.nanoTime()),
+        slice.getWriteErrors().takeSummaries());
   }
 
   private void measureCapacity() {

@@ -46,6 +46,7 @@ final class TableSlice {
   private final int[] probeDevices;
   private volatile int firstProbeTime;
   private final DeviceSampler sampler;
+  private final WriteErrors writeErrors = new WriteErrors();
 
   TableSlice(DistributedOptions options, FroeClient client, RowFormat format, int deviceCount) {
     this.options = options;
@@ -122,7 +123,12 @@ final class TableSlice {
     return ledger.writeRows(
         rowDevices,
         ledger.reserveTimes(rowDevices.length),
-        (keys, values) -> driver.writeObservedRows(keys, values, onAcknowledged));
+        (keys, values) ->
+            driver.writeObservedRows(keys, values, onAcknowledged, writeErrors::recordError));
+  }
+
+  WriteErrors getWriteErrors() {
+    return writeErrors;
   }
 
   /** Completes with 1 after an answer, which the ledger checks, and with 0 after an error. */

@@ -235,7 +235,7 @@ final class ChangeBenchmark {
         firstNumber,
         (keys, values) ->
             driver.writeObservedRows(
-                keys, values, index -> recordAcknowledgment(firstNumber + index)));
+                keys, values, index -> recordAcknowledgment(firstNumber + index), status -> {}));
   }
 
   private void recordAcknowledgment(int writeNumber) {
