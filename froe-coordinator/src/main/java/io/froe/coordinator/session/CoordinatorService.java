@@ -15,11 +15,13 @@ import io.froe.protocol.WorkReportResponse;
 import io.froe.runtime.Environment;
 import io.froe.transport.UnaryCalls;
 import io.grpc.Context;
+import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -32,6 +34,7 @@ public final class CoordinatorService extends CoordinatorServiceGrpc.Coordinator
   private final Supplier<Optional<ServerRequests>> activeRequests;
   private final List<Sender> senders;
   private final AtomicInteger streamCount = new AtomicInteger();
+  private final Semaphore fallbackPermit = new Semaphore(1);
 
   public CoordinatorService(
       Environment environment, Supplier<Optional<ServerRequests>> activeRequests) {
@@ -57,7 +60,25 @@ public final class CoordinatorService extends CoordinatorServiceGrpc.Coordinator
   @Override
   public void getRoutePage(RoutePageRequest request, StreamObserver<RoutePage> observer) {
     Context context = Context.current();
-    answerCall(requests -> requests.readRoutePage(request, context::isCancelled), observer);
+    answerCall(
+        requests -> {
+          Supplier<CompletableFuture<RoutePage>> read =
+              () -> requests.readRoutePage(request, context::isCancelled);
+          return request.getIsFallback() ? runFallbackRead(read) : read.get();
+        },
+        observer);
+  }
+
+  /** A late page makes all servers fall back at once, and their pages would delay every event. */
+  private CompletableFuture<RoutePage> runFallbackRead(
+      Supplier<CompletableFuture<RoutePage>> read) {
+    if (!fallbackPermit.tryAcquire()) {
+      return CompletableFuture.failedFuture(
+          Status.UNAVAILABLE
+              .withDescription("the coordinator is sending a route page in place of another relay")
+              .asRuntimeException());
+    }
+    return read.get().whenComplete((page, failure) -> fallbackPermit.release());
   }
 
   @Override

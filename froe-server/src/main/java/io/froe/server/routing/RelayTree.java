@@ -67,10 +67,15 @@ public final class RelayTree implements RoutePageLoader.PageSource {
   @Override
   public CompletableFuture<RoutePage> fetchPage(RoutePageRequest request, Duration timeout) {
     int attemptIndex = getFailureCount();
-    ServerAddress relay = chooseRelay(attemptIndex);
+    List<ServerAddress> servers = routingTable.getServers().reverse();
+    List<ServerAddress> ancestors = listAncestors(servers);
+    ServerAddress relay = chooseRelay(servers, ancestors, attemptIndex);
     CompletableFuture<RoutePage> call =
         relay == null
-            ? locator.forwardCall(CoordinatorServiceGrpc.getGetRoutePageMethod(), request, timeout)
+            ? locator.forwardCall(
+                CoordinatorServiceGrpc.getGetRoutePageMethod(),
+                request.toBuilder().setIsFallback(!ancestors.isEmpty()).build(),
+                timeout)
             : UnaryCalls.startCall(
                 transport.getChannel(relay.getEndpoint()),
                 RoutingServiceGrpc.getGetRoutePageMethod(),
@@ -84,9 +89,7 @@ public final class RelayTree implements RoutePageLoader.PageSource {
         });
   }
 
-  /** Returns null for the coordinator. */
-  private @Nullable ServerAddress chooseRelay(int attemptIndex) {
-    List<ServerAddress> servers = routingTable.getServers().reverse();
+  private List<ServerAddress> listAncestors(List<ServerAddress> servers) {
     List<ServerAddress> ancestors = new ArrayList<>();
     int index =
         Iterables.indexOf(servers, server -> server.getIncarnation() == address.getIncarnation());
@@ -94,6 +97,12 @@ public final class RelayTree implements RoutePageLoader.PageSource {
       index = (index - ROOT_COUNT) / CHILD_COUNT;
       ancestors.add(servers.get(index));
     }
+    return ancestors;
+  }
+
+  /** Returns null for the coordinator. */
+  private @Nullable ServerAddress chooseRelay(
+      List<ServerAddress> servers, List<ServerAddress> ancestors, int attemptIndex) {
     int choice = attemptIndex % (ancestors.size() + 2);
     if (choice < ancestors.size()) {
       return ancestors.get(choice);
