@@ -1,5 +1,7 @@
 package io.froe.hdfs.client;
 
+import static io.froe.runtime.Failures.joinFuture;
+
 import com.google.common.primitives.Longs;
 import io.froe.runtime.filestore.ReadableFile;
 import java.io.EOFException;
@@ -10,6 +12,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
 import org.apache.hadoop.fs.ChecksumException;
@@ -39,13 +42,16 @@ final class HdfsReadableFile implements ReadableFile {
   record Context(
       DFSClient client,
       String dataPathPrefix,
+      DataFileLocator locator,
       DataNodeProber prober,
       BlockFetcher fetcher,
       HedgedReader<DatanodeInfo> hedgedReader) {
     LocatedBlocks locateBlocks(String path) throws IOException {
-      return path.startsWith(dataPathPrefix)
-          ? DataFileOpens.locateBlocks(client, path)
-          : client.getLocatedBlocks(path, 0, Long.MAX_VALUE);
+      if (!path.startsWith(dataPathPrefix)) {
+        return client.getLocatedBlocks(path, 0, Long.MAX_VALUE);
+      }
+      Optional<LocatedBlocks> blocks = joinFuture(locator.locateFiles(List.of(path)).get(0));
+      return blocks.isPresent() ? blocks.get() : DataFileOpens.locateBlocks(client, path);
     }
   }
 

@@ -36,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NameNodeProxyProvider<T> extends ConfiguredFailoverProxyProvider<T> {
   private static final Method ADD_BLOCK_METHOD = findMethod("addBlock");
-  private static final Method GET_BLOCK_LOCATIONS_METHOD = findMethod("getBlockLocations");
+  private static final ImmutableSet<Method> OPEN_METHODS =
+      ImmutableSet.of(findMethod("getBlockLocations"), findMethod("getBatchedListing"));
   private static final Method FSYNC_METHOD = findMethod("fsync");
   private static final Method COMPLETE_METHOD = findMethod("complete");
   private static final Method RENAME_METHOD = findMethod("rename2");
@@ -76,8 +77,7 @@ public final class NameNodeProxyProvider<T> extends ConfiguredFailoverProxyProvi
     @Override
     public @Nullable Object invoke(Object proxy, Method method, Object[] arguments)
         throws Throwable {
-      if (method.equals(GET_BLOCK_LOCATIONS_METHOD)
-          && DataFileOpens.isMarked(CallerContext.getCurrent())) {
+      if (OPEN_METHODS.contains(method) && DataFileOpens.isMarked(CallerContext.getCurrent())) {
         return openHandler.invoke(proxy, method, arguments);
       }
       if (PIPELINE_RECOVERY_METHODS.contains(method)) {

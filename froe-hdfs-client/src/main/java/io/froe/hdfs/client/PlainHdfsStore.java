@@ -1,8 +1,10 @@
 package io.froe.hdfs.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static io.froe.runtime.Failures.joinFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.Lists;
 import com.google.common.io.Closer;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
@@ -29,12 +31,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -74,6 +78,9 @@ final class PlainHdfsStore implements FileStore, Closeable {
   private static final long BLOCK_SIZE_UNIT = 1 << 20;
 
   private static final long MIN_DATA_BLOCK_SIZE = 64 << 20;
+
+  /** An open waits this long for an earlier call, which may hang on a replaced NameNode. */
+  private static final Duration MAX_OPEN_QUEUE_TIME = Duration.ofSeconds(1);
 
   private final Closer closer = Closer.create();
   private final String root;
@@ -153,6 +160,10 @@ final class PlainHdfsStore implements FileStore, Closeable {
         new HdfsReadableFile.Context(
             client,
             resolvePath(StorePaths.DATA_ROOT) + "/",
+            new DataFileLocator(
+                paths -> DataFileOpens.locateClosedFiles(client, paths),
+                createPool("locate"),
+                MAX_OPEN_QUEUE_TIME),
             prober,
             new BlockFetcher(client, configuration),
             hedgedReader);
@@ -280,7 +291,33 @@ final class PlainHdfsStore implements FileStore, Closeable {
 
   @Override
   public ReadableFile openSelfCheckedFile(String path) throws IOException {
-    HdfsReadableFile file = HdfsReadableFile.openFile(readContext, resolvePath(path));
+    return addLocalReads(HdfsReadableFile.openFile(readContext, resolvePath(path)));
+  }
+
+  @Override
+  public Map<String, ReadableFile> openDataFiles(List<String> paths) throws IOException {
+    List<CompletableFuture<Optional<LocatedBlocks>>> results =
+        readContext.locator().locateFiles(Lists.transform(paths, this::resolvePath));
+    Map<String, ReadableFile> filesByPath = new HashMap<>();
+    for (int index = 0; index < paths.size(); index++) {
+      LocatedBlocks blocks = joinFuture(results.get(index)).orElse(null);
+      if (blocks != null) {
+        String path = paths.get(index);
+        filesByPath.put(
+            path,
+            addLocalReads(
+                HdfsReadableFile.openPrefix(
+                    readContext,
+                    resolvePath(path),
+                    blocks,
+                    blocks.getFileLength(),
+                    /* onlyNode= */ null)));
+      }
+    }
+    return filesByPath;
+  }
+
+  private ReadableFile addLocalReads(HdfsReadableFile file) {
     return localReplicas == null ? file : new LocalReplicaFile(file, localReplicas);
   }
 

@@ -25,6 +25,7 @@ import org.apache.hadoop.ha.ServiceFailedException;
 import org.apache.hadoop.hdfs.AddBlockFlag;
 import org.apache.hadoop.hdfs.XAttrHelper;
 import org.apache.hadoop.hdfs.protocol.AlreadyBeingCreatedException;
+import org.apache.hadoop.hdfs.protocol.BatchedDirectoryListing;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.DirectoryListing;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
@@ -160,6 +161,14 @@ final class ConfirmingRpcServer extends NameNodeRpcServer {
   public DirectoryListing getListing(String path, byte[] lastName, boolean needsLocations)
       throws IOException {
     return confirmCall(() -> super.getListing(path, lastName, needsLocations), result -> true);
+  }
+
+  /** Clients use only the blocks of closed files from this response. */
+  @Override
+  public BatchedDirectoryListing getBatchedListing(
+      String[] paths, byte[] lastName, boolean needsLocations) throws IOException {
+    return ReadableListings.prepareListing(
+        namesystem, super.getBatchedListing(paths, lastName, needsLocations));
   }
 
   @Override

@@ -33,6 +33,11 @@ public abstract class ForwardingFileStore implements FileStore {
   }
 
   @Override
+  public Map<String, ReadableFile> openDataFiles(List<String> paths) throws IOException {
+    return delegate.openDataFiles(paths);
+  }
+
+  @Override
   public List<FileEntry> listDirectory(String path) throws IOException {
     return delegate.listDirectory(path);
   }

@@ -274,14 +274,8 @@ final class BlockReader {
     }
     ReadableFile opened = opener.openFile();
     long actualLength = opened.getLength();
-    synchronized (this) {
-      if (file == null && !isClosed && actualLength == fileLength) {
-        file = opened;
-        return opened;
-      }
-      current = file;
-    }
-    opened.close();
+    offerFile(opened);
+    current = file;
     if (current != null) {
       return current;
     }
@@ -291,6 +285,21 @@ final class BlockReader {
             : String.format(
                 "sstable=%s has actualLength=%d, but expectedLength=%d; the read fails",
                 path, actualLength, fileLength));
+  }
+
+  boolean hasOpenFile() {
+    return file != null;
+  }
+
+  /** Makes reads use {@code opened} if they need a file and its length is right, or closes it. */
+  void offerFile(ReadableFile opened) throws IOException {
+    synchronized (this) {
+      if (file == null && !isClosed && opened.getLength() == fileLength) {
+        file = opened;
+        return;
+      }
+    }
+    opened.close();
   }
 
   void close() {

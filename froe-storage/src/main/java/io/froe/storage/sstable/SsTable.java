@@ -1,5 +1,7 @@
 package io.froe.storage.sstable;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.froe.runtime.filestore.DataFileStore;
@@ -17,7 +19,9 @@ import io.froe.storage.cell.WouldBlockException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -91,6 +95,18 @@ public final class SsTable implements CellSource, AutoCloseable {
     reader = new BlockReader(blockCache, opener, path, length);
     this.path = path;
     rootCounter = null;
+  }
+
+  /** Opens those files of {@code tables} that the store can open together. Blocks. */
+  public static void openFiles(DataFileStore fileStore, List<SsTable> tables) throws IOException {
+    Map<String, BlockReader> readersByPath = new LinkedHashMap<>();
+    tables.stream()
+        .filter(table -> !table.reader.hasOpenFile())
+        .forEach(table -> readersByPath.put(table.path, table.reader));
+    for (Map.Entry<String, ReadableFile> opened :
+        fileStore.openDataFiles(List.copyOf(readersByPath.keySet())).entrySet()) {
+      requireNonNull(readersByPath.get(opened.getKey())).offerFile(opened.getValue());
+    }
   }
 
   @Override

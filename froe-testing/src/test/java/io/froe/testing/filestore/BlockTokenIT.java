@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.froe.daemon.config.Role;
 import io.froe.runtime.filestore.ReadableFile;
+import io.froe.runtime.filestore.StorePaths;
 import io.froe.runtime.filestore.WritableFile;
 import io.froe.testing.filestore.HdfsFixture.CountingLog;
 import java.io.IOException;
@@ -19,7 +20,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The file store on an HDFS that requires block tokens, and encrypts data transfers. */
 @Tag("full")
@@ -89,10 +90,11 @@ class BlockTokenIT {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void readsAnOpenedFileAfterItsCredentialsHaveBecomeInvalid(boolean choosesReplica)
-      throws IOException {
-    String path = "/data-" + choosesReplica;
+  @CsvSource({"/data-, false", "/data-, true", "/data/, false", "/data/, true"})
+  void readsAnOpenedFileAfterItsCredentialsHaveBecomeInvalid(
+      String pathPrefix, boolean choosesReplica) throws IOException {
+    hdfs.store.createDirectories(StorePaths.DATA_ROOT);
+    String path = pathPrefix + choosesReplica;
     byte[] expected = new byte[4096];
     new Random(1).nextBytes(expected);
     WritableFile output = hdfs.store.createDataFile(path);

@@ -1,21 +1,26 @@
 package io.froe.testing.filestore;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.froe.cli.cluster.Node;
 import io.froe.hdfs.client.BackgroundCalls;
 import io.froe.hdfs.client.DataFileOpens;
 import io.froe.hdfs.client.HdfsFileStore;
 import io.froe.hdfs.client.HdfsSettings;
+import io.froe.runtime.filestore.ReadableFile;
 import io.froe.runtime.filestore.StorePaths;
 import io.froe.runtime.filestore.WritableFile;
 import io.froe.testing.filestore.RecordingRpcProxy.Call;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -86,9 +91,43 @@ class NameNodeCallsIT {
     store.openFile(dataPath).close();
     store.openFile("/snapshot").close();
 
-    Call markedCall = new Call("getBlockLocations", DataFileOpens.CONTEXT.getContext());
+    Call markedCall = new Call("getBatchedListing", DataFileOpens.CONTEXT.getContext());
     assertThat(takeCalls())
         .containsExactly(markedCall, markedCall, new Call("getBlockLocations", ""));
+  }
+
+  @Test
+  void opensAHundredDataFilesWithOneCall() throws IOException {
+    hdfs.store.createDirectories(StorePaths.getDataDirectory(/* incarnation= */ 2));
+    List<String> paths =
+        IntStream.range(0, 102).mapToObj(number -> StorePaths.getDataFile(2, number)).toList();
+    String missingPath = paths.get(0);
+    String openPath = paths.get(1);
+    WritableFile openFile = hdfs.store.createDataFile(openPath);
+    for (String path : paths.subList(2, paths.size())) {
+      WritableFile file = hdfs.store.createDataFile(path);
+      file.write(path.getBytes(UTF_8), 0, path.length());
+      file.close();
+    }
+
+    Map<String, ReadableFile> filesByPath = store.openDataFiles(paths);
+
+    assertThat(filesByPath).hasSize(100).doesNotContainKeys(missingPath, openPath);
+    for (Map.Entry<String, ReadableFile> entry : filesByPath.entrySet()) {
+      byte[] content = new byte[(int) entry.getValue().getLength()];
+      entry.getValue().readFully(0, content, 0, content.length);
+      entry.getValue().close();
+      assertThat(content).asString(UTF_8).isEqualTo(entry.getKey());
+    }
+    assertThat(takeCalls())
+        .extracting(Call::method)
+        .containsExactly("getBatchedListing", "getBatchedListing");
+
+    assertThatThrownBy(() -> store.openFile(missingPath)).isInstanceOf(FileNotFoundException.class);
+    assertThat(takeCalls())
+        .extracting(Call::method)
+        .containsExactly("getBatchedListing", "getBlockLocations");
+    openFile.close();
   }
 
   /** The marker of a segment is such a file. */

@@ -1,6 +1,5 @@
 package io.froe.storage.range.file;
 
-import com.google.common.collect.Iterators;
 import io.froe.protocol.DataFile;
 import io.froe.protocol.FileId;
 import io.froe.runtime.filestore.DataFileStore;
@@ -10,14 +9,9 @@ import io.froe.storage.sstable.BlockCache;
 import io.froe.storage.sstable.SsTable;
 import java.io.IOException;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Counts the references to each data file on one server, whose ranges share files after a split.
@@ -26,8 +20,6 @@ import org.slf4j.LoggerFactory;
  * range refers to it. Thread-safe; never blocks.
  */
 public final class OpenFiles {
-  private static final Logger logger = LoggerFactory.getLogger(OpenFiles.class);
-
   /** Smaller files are mostly merged before any read. */
   private static final long MIN_PRELOADED_FILE_BYTES = 1 << 20;
 
@@ -52,9 +44,7 @@ public final class OpenFiles {
   private final RangeCatalog catalog;
   private final MemoryBudget budget;
   private final Map<String, OpenFile> filesByPath = new HashMap<>();
-  private final Executor openThread;
-  private final Set<SsTable> unopenedTables = new LinkedHashSet<>();
-  private boolean isOpening;
+  private final FileOpenQueue openQueue;
 
   public OpenFiles(
       BlockCache blockCache,
@@ -63,7 +53,7 @@ public final class OpenFiles {
       MemoryBudget budget,
       Executor openThread) {
     this.budget = budget;
-    this.openThread = openThread;
+    openQueue = new FileOpenQueue(fileStore, openThread, OpenFiles::loadTable);
     this.blockCache = blockCache;
     this.fileStore = fileStore;
     this.catalog = catalog;
@@ -85,12 +75,8 @@ public final class OpenFiles {
    * Opens a retained file soon, so that its reads continue while no NameNode answers. It also loads
    * the root index of a large one, whose first read then costs no more than the others.
    */
-  synchronized void scheduleOpen(SsTable table) {
-    unopenedTables.add(table);
-    if (!isOpening) {
-      isOpening = true;
-      openThread.execute(this::openTables);
-    }
+  void scheduleOpen(SsTable table) {
+    openQueue.addTable(table);
   }
 
   /** Records that a committed compaction replaced a file, to which the caller has a reference. */
@@ -109,7 +95,7 @@ public final class OpenFiles {
         budget.releaseBytes(BYTES_PER_FILE);
       }
       filesByPath.remove(getPath(id));
-      unopenedTables.remove(openFile.table);
+      openQueue.removeTable(openFile.table);
     }
     openFile.table.close();
     if (openFile.isReplaced) {
@@ -118,22 +104,11 @@ public final class OpenFiles {
     }
   }
 
-  private void openTables() {
-    for (SsTable table = takeUnopenedTable(); table != null; table = takeUnopenedTable()) {
-      try {
-        table.openFile();
-        if (table.getFileLength() >= MIN_PRELOADED_FILE_BYTES) {
-          table.loadOverview();
-        }
-      } catch (IOException | RuntimeException e) {
-        logger.debug("Cannot open a file ahead of its reads; the first read tries again", e);
-      }
+  private static void loadTable(SsTable table) throws IOException {
+    table.openFile();
+    if (table.getFileLength() >= MIN_PRELOADED_FILE_BYTES) {
+      table.loadOverview();
     }
-  }
-
-  private synchronized @Nullable SsTable takeUnopenedTable() {
-    isOpening = !unopenedTables.isEmpty();
-    return isOpening ? Iterators.consumingIterator(unopenedTables.iterator()).next() : null;
   }
 
   private OpenFile getOpenFile(FileId id) {
