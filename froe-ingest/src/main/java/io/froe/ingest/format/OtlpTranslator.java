@@ -1,7 +1,6 @@
 package io.froe.ingest.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.io.BaseEncoding;
 import com.google.gson.JsonArray;
@@ -18,17 +17,26 @@ import io.opentelemetry.proto.metrics.v1.MetricsData;
 import io.opentelemetry.proto.metrics.v1.NumberDataPoint;
 import io.opentelemetry.proto.metrics.v1.ResourceMetrics;
 import io.opentelemetry.proto.metrics.v1.SummaryDataPoint;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Turns OpenTelemetry's metrics into the series that Prometheus would store for them. */
 public final class OtlpTranslator {
   private static final long STALE_MARKER_BITS = 0x7ff0000000000002L;
   private static final int MAX_NAME_LENGTH = 1024;
+
+  /** Attributes of this serialized size exceed the limit of a series, whatever their types. */
+  private static final int MAX_ATTRIBUTE_BYTES = 64 << 10;
+
+  /** Stands for a value that exceeds the limit of a series, so that the sink rejects that. */
+  private static final String OVERSIZED_VALUE = "x".repeat(4096);
+
   private static final String EXPORTED_PREFIX = "exported_";
   private static final String SERVICE_NAME = "service_name";
   private static final String SERVICE_NAMESPACE = "service_namespace";
@@ -55,12 +63,13 @@ public final class OtlpTranslator {
   }
 
   private void translateResource(ResourceMetrics resource) {
-    Map<String, String> attributes = convertAttributes(resource.getResource().getAttributesList());
-    String service = requireNonNullElse(attributes.remove(SERVICE_NAME), "");
-    String namespace = requireNonNullElse(attributes.remove(SERVICE_NAMESPACE), "");
+    List<KeyValue> otherAttributes = new ArrayList<>(resource.getResource().getAttributesList());
+    String service = removeAttribute(otherAttributes, SERVICE_NAME);
+    String namespace = removeAttribute(otherAttributes, SERVICE_NAMESPACE);
     targetLabels.put(
         "job", namespace.isEmpty() || service.isEmpty() ? service : namespace + "/" + service);
-    targetLabels.put("instance", requireNonNullElse(attributes.remove(SERVICE_INSTANCE), ""));
+    targetLabels.put("instance", removeAttribute(otherAttributes, SERVICE_INSTANCE));
+    Map<String, String> attributes = convertAttributes(otherAttributes);
     targetLabels.values().removeIf(String::isEmpty);
     newestMicros = -1;
     resource
@@ -178,6 +187,14 @@ public final class OtlpTranslator {
     timestampMicros = Long.divideUnsigned(timeNanos, 1000);
     newestMicros = Math.max(newestMicros, timestampMicros);
     isStale = (flags & DataPointFlags.DATA_POINT_FLAGS_NO_RECORDED_VALUE_MASK_VALUE) != 0;
+    // A histogram repeats the labels for each bucket.
+    if (labels.entrySet().stream()
+            .filter(label -> !label.getValue().isEmpty())
+            .mapToLong(label -> (long) label.getKey().length() + label.getValue().length())
+            .sum()
+        > OVERSIZED_VALUE.length()) {
+      labels = new TreeMap<>(Map.of("attributes", OVERSIZED_VALUE));
+    }
     emitLabels();
     return true;
   }
@@ -238,8 +255,24 @@ public final class OtlpTranslator {
     sink.rejectSample(metricNumber, metricName + " " + problem);
   }
 
+  /** Returns the value of the label {@code name}, or an empty one. Each data point repeats it. */
+  private static String removeAttribute(List<KeyValue> attributes, String name) {
+    Predicate<KeyValue> hasName =
+        attribute ->
+            attribute.getKey().length() == name.length()
+                && OtlpNames.convertLabelName(attribute.getKey()).equals(name);
+    String value =
+        String.join("", convertAttributes(attributes.stream().filter(hasName).toList()).values());
+    attributes.removeIf(hasName);
+    return value.length() > OVERSIZED_VALUE.length() ? OVERSIZED_VALUE : value;
+  }
+
   /** Joins the values of attributes that get the same name, in the order of their keys. */
   private static Map<String, String> convertAttributes(List<KeyValue> attributes) {
+    // Their text can need over ten times their size, and is not reserved.
+    if (attributes.stream().mapToLong(KeyValue::getSerializedSize).sum() > MAX_ATTRIBUTE_BYTES) {
+      return new TreeMap<>(Map.of("attributes", OVERSIZED_VALUE));
+    }
     return attributes.stream()
         .sorted(Comparator.comparing(KeyValue::getKey))
         .collect(

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.util.JsonFormat;
+import io.opentelemetry.proto.common.v1.KeyValue;
 import io.opentelemetry.proto.metrics.v1.Metric;
 import io.opentelemetry.proto.metrics.v1.MetricsData;
+import io.opentelemetry.proto.metrics.v1.ResourceMetrics;
 import java.io.IOException;
 import java.util.List;
 import java.util.Random;
@@ -99,6 +101,33 @@ final class OtlpTranslatorTest {
             "runs[exported_exported_job:x, job:api] 3.0 @1",
             "wait_count[exported_le:c, job:api] 6.0 @1",
             "wait_bucket[exported_le:c, job:api, le:+Inf] 6.0 @1");
+  }
+
+  @Test
+  void doesNotFormatAttributesThatExceedTheLimitOfLabels() {
+    KeyValue.Builder attribute = KeyValue.newBuilder().setKey("service.name");
+    attribute
+        .getValueBuilder()
+        .getArrayValueBuilder()
+        .addValuesBuilder()
+        .setStringValue("\1".repeat(1 << 20));
+    MetricsData.Builder request = MetricsData.newBuilder();
+    ResourceMetrics.Builder resource = request.addResourceMetricsBuilder();
+    resource.getResourceBuilder().addAttributes(attribute).addAttributes(attribute.setKey("a"));
+    resource
+        .addScopeMetricsBuilder()
+        .addMetricsBuilder()
+        .setName("m")
+        .getGaugeBuilder()
+        .addDataPointsBuilder()
+        .setTimeUnixNano(1000)
+        .setAsInt(1)
+        .addAttributes(attribute);
+
+    assertThat(translateRequest(request.build()))
+        .map(String::length)
+        .hasSize(2)
+        .allMatch(length -> length > 4000 && length < 10_000);
   }
 
   @Test
