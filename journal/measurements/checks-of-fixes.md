@@ -23,10 +23,11 @@ No check has tried 2f6dfcb5, the fixes for [a running rejoin](../bugs/copy-prece
 | HDFS | `HealthMonitor`'s trial file avoids no refusing DataNode |
 | Clients | A `KeyboardInterrupt` skips the Python package's delay. Evictions from `ArrivalTimes` may defer a slow client without a conflict. A relay counts 64 KB for any unary response |
 | SQL | `TO_HEX`, `TO_BASE64` and casts count their result after its allocation. Isolation names a query by its text alone, and does not cover the receiving server |
-| Collectors | OTLP points with `job=x` and with `exported_job=x` merge. A line that is cut inside a string can swallow the next ones. `/api/v1/labels` refuses Prometheus's maximal `end`. 16 concurrent `/api/v1/series` calls for 50,000 series all got 503 |
-| Rollups | A chained integer sum is absent if one finer sum overflows. An unobserved clock jump may skip intervals. `markLostEdits` skips a deleted rollup, which can be undeleted |
-| Replication | `status --await-lag` ignores `--timeout`. `export` refuses after `stop`. `delete --all` on a metrics replica gives `UNKNOWN`. A demotion during a pending backup may save a partly dropped table. Each forced promotion uses 1,000 of 65,535 family IDs, and can collide with a catalog restore. A rejoin of 20,000 rows took over 90 s. A backup of a metrics table may lack postings |
+| Collectors | 16 concurrent `/api/v1/series` calls for 50,000 series all got 503 |
+| Replication | `export` refuses after `stop`. Each forced promotion uses 1,000 of 65,535 family IDs, and can collide with a catalog restore. A rejoin of 20,000 rows took over 90 s |
 | `import` | It refuses the last keys `Max` and `Min`, and a last key `Total Fat`, without `--footer-lines 0`. The pattern `yy` reads 91 as 2091 |
+
+By reading, two leads were no bugs. An undeleted rollup has a new table id, so no checkpoint of before an accepted loss counts. `--timeout` limits each request, and not the wait of `--await-lag`.
 
 ## Not tested
 

@@ -2,21 +2,27 @@ package io.froe.rollup;
 
 import com.google.bigtable.v2.Cell;
 import com.google.bigtable.v2.Column;
+import com.google.bigtable.v2.ColumnRange;
 import com.google.bigtable.v2.MutateRowsRequest;
 import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.bigtable.v2.Row;
 import com.google.bigtable.v2.RowFilter;
+import com.google.protobuf.ByteString;
 import io.froe.protocol.KeyInterval;
 import io.froe.protocol.rollup.RollupTables;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
 
 /** Replaces the stored summaries of some keys and intervals. Blocks; not thread-safe. */
 final class SummaryWriter {
   private static final int MAX_SUMMARIES_PER_ENTRY = 64;
   private static final int MAX_SUMMARIES_PER_WRITE = 512;
+
+  private static final int MAX_CELLS_PER_READ = 1024;
 
   private final RollupContext context;
   private final TargetRange range;
@@ -34,14 +40,17 @@ final class SummaryWriter {
       return;
     }
     List<Summary> sortedSummaries = summaries.stream().sorted(Summary.ORDER).toList();
-    context.scanRows(createScan(intervals, span), row -> deleteObsolete(row, sortedSummaries));
+    context.scanRows(
+        createScan(intervals, span, RowFilter.newBuilder().setPassAllFilter(true)),
+        row -> deleteObsoleteInParts(row, span, sortedSummaries));
     for (Summary summary : sortedSummaries) {
       addSummary(summary);
     }
     writeSummaries();
   }
 
-  private ReadRowsRequest createScan(List<KeyInterval> intervals, TimeSpan span) {
+  private ReadRowsRequest createScan(
+      List<KeyInterval> intervals, TimeSpan span, RowFilter.Builder cellFilter) {
     ReadRowsRequest.Builder request =
         ReadRowsRequest.newBuilder().setTableName(range.getTable().getName());
     for (KeyInterval interval : intervals) {
@@ -58,7 +67,62 @@ final class SummaryWriter {
         .getTimestampRangeFilterBuilder()
         .setStartTimestampMicros(span.startMicros())
         .setEndTimestampMicros(span.endMicros());
+    filters
+        .addFilters(cellFilter)
+        .addFiltersBuilder()
+        .setCellsPerRowLimitFilter(MAX_CELLS_PER_READ);
     return request.build();
+  }
+
+  /** A row can exceed the limit of a read, so {@code firstPart} may be only its first cells. */
+  private void deleteObsoleteInParts(Row firstPart, TimeSpan span, List<Summary> sortedSummaries)
+      throws IOException {
+    KeyInterval rowKeys =
+        KeyInterval.newBuilder()
+            .setStartKey(firstPart.getKey())
+            .setEndKey(firstPart.getKey().concat(ByteString.copyFrom(new byte[1])))
+            .build();
+    Queue<Row> parts = new ArrayDeque<>(List.of(firstPart));
+    while (!parts.isEmpty()) {
+      Row part = parts.remove();
+      deleteObsolete(part, sortedSummaries);
+      List<Column> columns = part.getFamilies(0).getColumnsList();
+      if (columns.stream().mapToInt(Column::getCellsCount).sum() == MAX_CELLS_PER_READ) {
+        RowFilter.Builder rest = selectCellsAfter(columns.get(columns.size() - 1));
+        context.scanRows(createScan(List.of(rowKeys), span, rest), parts::add);
+      }
+    }
+  }
+
+  /** Passes the older cells of {@code column}, and all later columns. */
+  private static RowFilter.Builder selectCellsAfter(Column column) {
+    ByteString qualifier = column.getQualifier();
+    ColumnRange.Builder columns = ColumnRange.newBuilder().setFamilyName(RollupTables.COUNT_FAMILY);
+    RowFilter.Builder laterColumns =
+        RowFilter.newBuilder()
+            .setColumnRangeFilter(columns.clone().setStartQualifierOpen(qualifier));
+    long lastMicros = column.getCells(column.getCellsCount() - 1).getTimestampMicros();
+    if (lastMicros == 0) {
+      return laterColumns; // As the end of a range, 0 is unbounded.
+    }
+    RowFilter.Builder filter = RowFilter.newBuilder();
+    RowFilter.Chain.Builder olderCells =
+        filter
+            .getInterleaveBuilder()
+            .addFilters(laterColumns)
+            .addFiltersBuilder()
+            .getChainBuilder();
+    olderCells
+        .addFiltersBuilder()
+        .setColumnRangeFilter(
+            columns
+                .setStartQualifierClosed(qualifier)
+                .setEndQualifierOpen(qualifier.concat(ByteString.copyFrom(new byte[1]))));
+    olderCells
+        .addFiltersBuilder()
+        .getTimestampRangeFilterBuilder()
+        .setEndTimestampMicros(lastMicros);
+    return filter;
   }
 
   private void deleteObsolete(Row storedRow, List<Summary> sortedSummaries) throws IOException {

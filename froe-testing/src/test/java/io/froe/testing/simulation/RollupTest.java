@@ -398,6 +398,22 @@ final class RollupTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/chained-sum-is-absent.md",
+      withExceptions = AssertionError.class)
+  void keepsACoarseSumThatFitsAlthoughAFinerOneOverflows() throws IOException {
+    startCluster(SimulatedCluster.createBuilder(41));
+    putSample("a#1#day", 1, Long.MAX_VALUE);
+    putSample("a#1#day", 2, 1);
+    putSample("a#2#day", 3, -1);
+    createRollup(HOUR, Rollup.ValueType.INT64);
+
+    createCoarseRollup();
+
+    assertSummaries("a 3 %1$d -1 %1$d -1".formatted(Long.MAX_VALUE));
+  }
+
+  @Test
   void ignoresTheComputationOfAFormerOwner() throws IOException {
     startCluster(SimulatedCluster.createBuilder(41));
     createRollup(HOUR, Rollup.ValueType.INT64);
@@ -533,6 +549,39 @@ final class RollupTest {
         """;
     assertThat(simulation.await(cluster.getClient().executeQuery(INSTANCE, sql, Map.of())).rows())
         .containsExactly(List.of(4000L, 8L * 499 * 500 / 2));
+  }
+
+  @Test
+  @Tag("full")
+  void deletesARowOfSummariesThatExceedsTheLimitOfARead() throws IOException {
+    startCluster(
+        SimulatedCluster.createBuilder(41)
+            .putSetting("server.memory", "16MB")
+            .putSetting("api.costly-work-fraction", "1"));
+    createRollup(Duration.ofMinutes(1), Rollup.ValueType.INT64);
+    assertSummaries();
+    // Writing the stored summaries directly spares their computation.
+    ByteString key = ByteString.copyFromUtf8("a#1#day");
+    for (int column = 0; column < 100; column++) {
+      MutateRowRequest.Builder request = MutateRowRequest.newBuilder();
+      for (int minute = 0; minute < 60; minute++) {
+        request
+            .addMutationsBuilder()
+            .getSetCellBuilder()
+            .setFamilyName("count")
+            .setColumnQualifier(ByteString.copyFromUtf8(column + "c".repeat(1000)))
+            .setTimestampMicros(hourMicros + minute * MINUTE_MICROS);
+      }
+      simulation.await(
+          cluster
+              .getClient()
+              .mutateRow(request.setTableName(rollup.getName()).setRowKey(key).build()));
+    }
+
+    deleteRow("a#1#day");
+
+    assertThat(createAdmin().awaitCurrent(rollup, Duration.ofMinutes(2))).isTrue();
+    assertThat(simulation.await(cluster.getClient().readRow(rollup.getName(), key))).isEmpty();
   }
 
   @Test
