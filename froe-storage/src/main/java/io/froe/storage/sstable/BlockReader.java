@@ -92,6 +92,12 @@ final class BlockReader {
   /** Removes the partitions of {@code root} from the cache, with the blocks that they list. */
   void evictPartitions(EntryBlock root) {
     for (int i = 0; i < root.getEntryCount(); i++) {
+      if (root.hasChildNodes()) {
+        if (cache.removeBlock(path, root.getChildHandle(i).offset()) instanceof EntryBlock node) {
+          evictPartitions(node);
+        }
+        continue;
+      }
       cache.removeBlock(path, root.getFilterHandle(i).offset());
       if (cache.removeBlock(path, root.getChildHandle(i).offset())
           instanceof EntryBlock partition) {

@@ -17,6 +17,9 @@ final class EntryBlock implements DataBlock, IndexedEntries {
   /** An index value without time bounds has at most two handles. */
   private static final int MAX_UNBOUNDED_VALUE_LENGTH = 2 * BlockHandle.ENCODED_LENGTH;
 
+  /** A partition count, a file offset and a handle. No other index value has this length. */
+  static final int NODE_VALUE_LENGTH = 2 * Long.BYTES + BlockHandle.ENCODED_LENGTH;
+
   private final byte[] content;
   private final int[] offsets;
   private final int entryCount;
@@ -117,6 +120,23 @@ final class EntryBlock implements DataBlock, IndexedEntries {
   /** Returns the extent of the block that index entry {@code index} describes. */
   BlockHandle getChildHandle(int index) {
     return BlockHandle.decode(content, getEntryEnd(index) - BlockHandle.ENCODED_LENGTH);
+  }
+
+  /** Returns whether this block of the root index lists index nodes, and not partitions. */
+  boolean hasChildNodes() {
+    return entryCount > 0 && getEntryEnd(0) - Entries.getKeyLength(content, 0) == NODE_VALUE_LENGTH;
+  }
+
+  /** Returns the number of the file's partitions up to the end of node {@code index}. */
+  int getPartitionEndIndex(int index) {
+    return (int) Bytes.getLong(content, getEntryEnd(index) - NODE_VALUE_LENGTH);
+  }
+
+  /** Returns the file offset at which the rows below index entry {@code index} end. */
+  long getChildEndOffset(int index) {
+    return hasChildNodes()
+        ? Bytes.getLong(content, getEntryEnd(index) - NODE_VALUE_LENGTH + Long.BYTES)
+        : getChildHandle(index).getEnd();
   }
 
   /** Returns the extent of the Bloom filter of root index entry {@code index}. */

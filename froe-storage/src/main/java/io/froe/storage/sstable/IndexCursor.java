@@ -29,6 +29,7 @@ final class IndexCursor {
   private CellSelection selection = CellSelection.ALL;
   private MemoryMeter meter = byteCount -> {};
   private int maxPartitionBytes = MAX_UNMETERED_PARTITION_BYTES;
+  private int maxSegmentBytes = MAX_UNMETERED_PARTITION_BYTES;
 
   private @Nullable RootIndex root;
   private RootIndex.@Nullable Segment segment;
@@ -66,7 +67,7 @@ final class IndexCursor {
 
   /** Moves to the first block that ends at or above {@code target}, or returns false at the end. */
   boolean moveToTarget(Entry target) throws IOException {
-    segment = getRoot().findSegment(target);
+    segment = holdSegment(getRoot().findSegment(target, readMode));
     partitionIndex = segment.firstIndex() + segment.entries().findLowerBound(0, target);
     blockIndex = 0;
     if (isAtEnd()) {
@@ -198,9 +199,20 @@ final class IndexCursor {
 
   private RootIndex.Segment getSegment() throws IOException {
     if (segment == null || !segment.containsPartition(partitionIndex)) {
-      segment = getRoot().getSegment(partitionIndex);
+      segment = holdSegment(getRoot().getSegment(partitionIndex, readMode));
     }
     return segment;
+  }
+
+  /** The root has been counted if it is the only segment. */
+  private RootIndex.Segment holdSegment(RootIndex.Segment loaded) throws IOException {
+    int byteCount = loaded.entries().getMemoryBytes();
+    if (byteCount > maxSegmentBytes
+        && loaded.entries().getEntryCount() < getRoot().getPartitionCount()) {
+      meter.holdCursorBytes(byteCount - maxSegmentBytes);
+      maxSegmentBytes = byteCount;
+    }
+    return loaded;
   }
 
   private int getIndexInSegment() throws IOException {

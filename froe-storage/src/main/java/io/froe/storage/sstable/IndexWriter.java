@@ -20,26 +20,33 @@ final class IndexWriter {
   private static final int MAX_PARTITION_BYTES = 64 << 10;
   private static final int MAX_FILTER_ROW_COUNT = 48 << 10;
 
+  /** Ends a partition of fewer blocks too, if the root can take further levels. */
+  private static final int MAX_LONG_KEY_PARTITION_BYTES = 128 << 10;
+
   private final BlockWriter output;
   private final Codec codec;
   private final int blocksPerPartition;
   private final int filterBitsPerRow;
   private final boolean writesTimeBounds;
+  private final boolean allowsNodes;
   private final BlockBuilder partition = new BlockBuilder();
-  private final BlockBuilder root = new BlockBuilder();
+  private final RootIndexWriter root;
   private TimeBounds partitionBounds = new TimeBounds();
   private long[] rowHashes = new long[16];
   private int rowHashCount;
   private long partitionStartOffset;
+  private long memoryBytes;
 
   // Of the open data block.
   private TimeBounds blockBounds = new TimeBounds();
   private int blockRowCount;
 
-  IndexWriter(Settings settings, BlockWriter output, boolean writesTimeBounds) {
+  IndexWriter(Settings settings, BlockWriter output, int formatVersion) {
     this.output = output;
-    this.writesTimeBounds = writesTimeBounds;
+    writesTimeBounds = formatVersion >= SsTableWriter.COLUMNAR_VERSION;
+    allowsNodes = formatVersion >= SsTableWriter.GAP_VERSION;
     codec = settings.get(SsTableSettings.CODEC);
+    root = new RootIndexWriter(output, codec, allowsNodes);
     blocksPerPartition = settings.get(SsTableSettings.BLOCKS_PER_PARTITION);
     filterBitsPerRow = settings.get(SsTableSettings.FILTER_BITS_PER_ROW);
   }
@@ -69,6 +76,7 @@ final class IndexWriter {
     blockBounds = new TimeBounds();
     blockRowCount = 0;
     if (partition.getEntryCount() == blocksPerPartition
+        || (allowsNodes && partition.getLength() >= MAX_LONG_KEY_PARTITION_BYTES)
         || (partition.getEntryCount() >= MIN_BLOCK_COUNT
             && (handle.getEnd() - partitionStartOffset >= PARTITION_FILE_BYTES
                 || partition.getLength() >= MAX_PARTITION_BYTES
@@ -77,15 +85,21 @@ final class IndexWriter {
     }
   }
 
-  /** Writes the last partition. */
+  /** Returns the size of the buffers as of the last partition. */
+  long getMemoryBytes() {
+    return memoryBytes;
+  }
+
+  /** Writes the last partition, and all of the index but its root. */
   void finishPartitions() throws IOException {
     if (partition.getLength() > 0) {
       writePartition();
     }
+    root.finishNodes();
   }
 
   BlockHandle writeRoot() throws IOException {
-    return output.writeBlock(codec, root.getContent(), root.getLength());
+    return root.writeRoot();
   }
 
   private void writePartition() throws IOException {
@@ -97,7 +111,11 @@ final class IndexWriter {
             BlockHandle.ENCODED_LENGTH,
             output.writeBlock(codec, partition.getContent(), partition.getLength()));
     filterHandle.encode(indexValue, indexValue.length - 2 * BlockHandle.ENCODED_LENGTH);
-    root.addKey(partition.wrapLastEntry(new Entry()), indexValue);
+    root.addPartition(partition.wrapLastEntry(new Entry()), indexValue);
+    memoryBytes =
+        root.getMemoryBytes()
+            + partition.getContent().length
+            + (long) Long.BYTES * rowHashes.length;
     partition.clear();
     partitionBounds = new TimeBounds();
     rowHashCount = 0;

@@ -139,7 +139,7 @@ public final class SsTable implements CellSource, AutoCloseable {
       root = RootIndex.wrapEntries(reader, cached);
     }
     // A row is in the filter of the partition where it starts.
-    RootIndex.Segment segment = root.findSegment(row);
+    RootIndex.Segment segment = root.findSegment(row, readMode);
     int index = segment.entries().findRowLowerBound(row);
     if (index == segment.entries().getEntryCount()) {
       return false;
@@ -196,7 +196,8 @@ public final class SsTable implements CellSource, AutoCloseable {
   public long loadIndexes() throws IOException {
     RootIndex root = getRootIndex(ReadMode.BLOCKING);
     List<BloomFilter> filters = new ArrayList<>();
-    for (EntryBlock entries : root.streamSegments().toList()) {
+    while (filters.size() < root.getPartitionCount()) {
+      EntryBlock entries = root.getSegment(filters.size(), ReadMode.BLOCKING).entries();
       for (int i = 0; i < entries.getEntryCount(); i++) {
         filters.add(reader.readBlock(entries.getFilterHandle(i), BloomFilter::new));
         reader.getEntries(entries.getChildHandle(i), ReadMode.BLOCKING);
@@ -217,13 +218,13 @@ public final class SsTable implements CellSource, AutoCloseable {
     RootIndex root = getRootIndex(ReadMode.BLOCKING);
     List<RowSample> samples = new ArrayList<>();
     if (root.getPartitionCount() >= MIN_SAMPLE_COUNT) {
-      root.streamSegments()
+      root.streamLevel(MIN_SAMPLE_COUNT)
           .forEach(entries -> addSamples(entries, /* longKeyStride= */ 1, samples));
       return samples;
     }
     int longKeyStride = 1;
     for (int i = 0; i < root.getPartitionCount(); i++) {
-      RootIndex.Segment segment = root.getSegment(i);
+      RootIndex.Segment segment = root.getSegment(i, ReadMode.BLOCKING);
       EntryBlock partition =
           reader.getEntries(
               segment.entries().getChildHandle(i - segment.firstIndex()), ReadMode.BLOCKING);
@@ -241,7 +242,7 @@ public final class SsTable implements CellSource, AutoCloseable {
       if (!entry.isRangeEdit()
           && (row.length <= MAX_DENSE_SAMPLE_BYTES
               || (index.getEntryCount() - 1 - i) % longKeyStride == 0)) {
-        samples.add(new RowSample(ByteString.copyFrom(row), index.getChildHandle(i).getEnd()));
+        samples.add(new RowSample(ByteString.copyFrom(row), index.getChildEndOffset(i)));
       }
     }
   }

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes one SSTable from entries in strictly ascending order. Blocks; not thread-safe.
  *
- * <p>Memory holds one data block, one partition and the root index. After an exception, the caller
- * aborts the file.
+ * <p>Memory holds one data block, one partition and the unwritten part of the index above it. After
+ * an exception, the caller aborts the file.
  */
 public final class SsTableWriter {
   /** Adds series blocks. */
@@ -26,7 +26,7 @@ public final class SsTableWriter {
   /** Adds time bounds, chunked blocks, and the directories of series blocks. */
   public static final int COLUMNAR_VERSION = 3;
 
-  /** Adds row gaps to the summary. */
+  /** Adds row gaps to the summary, and index nodes below a large root. */
   public static final int GAP_VERSION = 4;
 
   /** Readers accept every version up to this one. */
@@ -55,7 +55,7 @@ public final class SsTableWriter {
     this.formatVersion = formatVersion;
     codec = settings.get(SsTableSettings.CODEC);
     output = new BlockWriter(file, settings.get(SsTableSettings.SYNC_SIZE));
-    index = new IndexWriter(settings, output, formatVersion >= COLUMNAR_VERSION);
+    index = new IndexWriter(settings, output, formatVersion);
     data = new DataBlockWriter(settings, formatVersion, output, index);
   }
 
@@ -116,6 +116,10 @@ public final class SsTableWriter {
 
   public long getEntryCount() {
     return entryCount;
+  }
+
+  public long getIndexMemoryBytes() {
+    return index.getMemoryBytes();
   }
 
   /** Returns the bytes written to the file so far. */

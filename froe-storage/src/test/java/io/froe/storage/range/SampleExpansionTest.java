@@ -13,7 +13,6 @@ import io.froe.storage.row.ReadHints;
 import io.froe.storage.sstable.SsTableSettings;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A memtable holds the key of a row's samples once, but files and replays hold it for each cell.
@@ -34,9 +33,6 @@ class SampleExpansionTest extends RangeTestBase {
   /** One block for each partition gives a large root index with few samples. */
   @Test
   @Tag("full")
-  @ExpectedToFail(
-      value = "journal/bugs/root-index-exhausts-heap.md",
-      withExceptions = AssertionError.class)
   void flushKeepsAnotherRowReadable() throws Exception {
     fixture.setSetting(SsTableSettings.BLOCK_SIZE, "4KB");
     fixture.setSetting(SsTableSettings.BLOCKS_PER_PARTITION, "1");

@@ -74,7 +74,7 @@ final class LargeBlockTest {
         (int)
             probe
                 .getRootIndex(ReadMode.BLOCKING)
-                .getSegment(0)
+                .getSegment(0, ReadMode.BLOCKING)
                 .entries()
                 .getFilterHandle(0)
                 .offset();

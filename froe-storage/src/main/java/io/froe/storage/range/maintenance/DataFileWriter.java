@@ -3,6 +3,7 @@ package io.froe.storage.range.maintenance;
 import io.froe.protocol.DataFile;
 import io.froe.protocol.SequenceNumber;
 import io.froe.runtime.filestore.WritableFile;
+import io.froe.runtime.memory.MemoryUse;
 import io.froe.storage.cell.Entry;
 import io.froe.storage.cell.EntryStream;
 import io.froe.storage.cell.PutBatch;
@@ -24,6 +25,7 @@ final class DataFileWriter {
   private final FileStatisticsCollector statistics;
   private final String purpose;
   private final LongSupplier bytesPerSecond;
+  private long chargedIndexBytes;
 
   /**
    * Creates a writer for entries that were resolved with {@code schema}.
@@ -51,6 +53,17 @@ final class DataFileWriter {
     }
   }
 
+  /** Never waits, because other budgets wait for flushes. */
+  private void chargeIndex(long byteCount) {
+    if (byteCount != chargedIndexBytes) {
+      context
+          .getMemoryPool()
+          .getBudget(MemoryUse.FILE_INDEXES)
+          .addUsedBytes(byteCount - chargedIndexBytes);
+      chargedIndexBytes = byteCount;
+    }
+  }
+
   /** Blocks until the file is synced, and returns it; returns none if there is nothing to write. */
   List<DataFile> writeFile(
       FileAttempt attempt, EntryStream entries, TokenTable tokens, SequenceNumber lastSequence)
@@ -72,16 +85,19 @@ final class DataFileWriter {
       SsTableWriter writer = new SsTableWriter(context.getSettings(), file, formatVersion);
       for (; entry != null; entry = entries.next()) {
         checkNotReleased();
+        chargeIndex(writer.getIndexMemoryBytes());
         writer.add(entry);
         statistics.addEntry(entry);
         for (PutBatch batch = entries.nextPuts(); batch != null; batch = entries.nextPuts()) {
           checkNotReleased();
+          chargeIndex(writer.getIndexMemoryBytes());
           writer.addPuts(batch);
           statistics.addPuts(batch);
         }
       }
       length = writer.finish(metadata);
     } finally {
+      chargeIndex(0);
       if (length < 0) {
         file.abort();
       }
