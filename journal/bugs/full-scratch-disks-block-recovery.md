@@ -1,13 +1,13 @@
 # Full scratch disks block a recovery
 
-**State.** Open. No fix has been tried.
-
 **Found by.** An independent check of the limits.
 
-**Symptom.** `node.directory` is full on every server, and a dead server's log exceeds the survivors' memory for split outputs. Its ranges stay closed until there is space. Nothing is lost.
+**Symptom.** `node.directory` is full on every server, and a dead server's log exceeds the survivors' memory for split outputs. Its ranges stayed closed until there was space. Nothing was lost.
 
-**Cause.** Outputs beyond `split.worker-memory-fraction` need a scratch file, and stay until the whole log retires. `FetchPlanner` splits locally only after failed fetches, never for a task without an output.
+**Cause.** Outputs beyond `split.worker-memory-fraction` need a scratch file, and stay until the whole log retires. An owner split a span itself only after failed fetches, and stored that output too.
 
-**Possible fix.** Owners split a task that keeps failing themselves, which needs no disk, or workers evict fetched outputs.
+**Fix.** A worker that cannot write its scratch file reports a fallback output without blocks. From the task's third attempt, the coordinator lists it, and each owner splits that span itself. An owner that cannot store its own output passes the blocks straight to its replays. Owners still check the coverage of the log, so the fallback cannot omit an edit. Evicting fetched outputs was rejected: a worker does not know which owners are yet to come.
 
-**Test.** `SplitFaultTest.recoversWhileEveryScratchDiskIsFull` is expected to fail.
+**Test.** `SplitFaultTest.recoversWhileEveryScratchDiskIsFull`.
+
+**Cost.** Reasoned: each owner reads such a span whole, and streams one span at a time. `FailedAttempt` and `TaskOutput` each have a new field. A coordinator of the previous release ignores it, and an owner of that release sees a failed fetch.

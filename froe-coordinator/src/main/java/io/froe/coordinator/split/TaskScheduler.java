@@ -54,6 +54,9 @@ final class TaskScheduler {
   private static final Logger logger = LoggerFactory.getLogger(TaskScheduler.class);
   private static final int MAX_BACKOFF_FACTOR = 8;
 
+  /** Each owner reads the whole span of a fallback output, so other workers are tried first. */
+  private static final int MAX_UNSTORED_ATTEMPTS = 3;
+
   /** How long outputs of an unknown log are kept: a new coordinator may still be sealing it. */
   private static final Duration UNKNOWN_LOG_RETENTION = Duration.ofMinutes(1);
 
@@ -177,7 +180,14 @@ final class TaskScheduler {
       environment.reachProbe("split.report-of-removed-worker");
       return;
     }
-    for (TaskOutput output : request.getOutputsList()) {
+    List<TaskOutput> outputs = new ArrayList<>(request.getOutputsList());
+    for (FailedAttempt failure : request.getFailuresList()) {
+      if (recordFailure(worker, failure) >= MAX_UNSTORED_ATTEMPTS && failure.hasFallbackOutput()) {
+        environment.reachProbe("split.left-to-owners");
+        outputs.add(failure.getFallbackOutput());
+      }
+    }
+    for (TaskOutput output : outputs) {
       long incarnation = output.getSpan().getIncarnation();
       if (request.getIsRegistration()) {
         environment.reachProbe("split.output-relearned");
@@ -192,7 +202,6 @@ final class TaskScheduler {
         }
       }
     }
-    request.getFailuresList().forEach(failure -> recordFailure(worker, failure));
     watchRounds.requestRound();
     if (request.getIsRegistration()) {
       hostsByWorker.put(
@@ -311,10 +320,11 @@ final class TaskScheduler {
     }
   }
 
-  private void recordFailure(long worker, FailedAttempt failure) {
+  /** Returns the number of attempts of the failed task, or 0 if it needs no other. */
+  private int recordFailure(long worker, FailedAttempt failure) {
     LogSplit log = logs.get(failure.getSpan().getIncarnation());
     if (log == null) {
-      return;
+      return 0;
     }
     for (Task task : log.getExtentTasks(failure.getSpan())) {
       if (task.span.equals(failure.getSpan()) && task.state != State.FINISHED) {
@@ -322,8 +332,10 @@ final class TaskScheduler {
         if (task.lastWorker == worker) {
           scheduleNextAttempt(task, retryDelay, "split.retry-after-failure");
         }
+        return task.attemptCount;
       }
     }
+    return 0;
   }
 
   /** Queues {@code task} after a multiple of {@code baseDelay}, unless its state has moved on. */

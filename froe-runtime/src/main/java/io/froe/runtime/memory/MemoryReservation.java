@@ -46,12 +46,17 @@ public final class MemoryReservation implements AutoCloseable {
     return isReserved;
   }
 
+  /** Releases what it holds beyond {@code byteCount}. */
+  public void shrinkTo(long byteCount) {
+    if (reservedBytes > byteCount) {
+      budget.releaseBytes(reservedBytes - byteCount);
+      reservedBytes = byteCount;
+    }
+  }
+
   /** Releases the memory. The reservation can then grow again. */
   @Override
   public void close() {
-    if (reservedBytes > 0) {
-      budget.releaseBytes(reservedBytes);
-      reservedBytes = 0;
-    }
+    shrinkTo(0);
   }
 }

@@ -55,7 +55,7 @@ final class FetchPlanner<T> {
 
   private final Multiset<Range<Long>> failedSpans = HashMultiset.create();
 
-  /** An output, or with {@code isLocalSplit} the task of an output that could not be fetched. */
+  /** An output, or with {@code isLocalSplit} the task of an output that cannot be fetched. */
   record Source(TaskOutput output, Range<Long> offsets, boolean isLocalSplit) {
     LogSpan getSpan() {
       return output.getSpan();
@@ -94,7 +94,7 @@ final class FetchPlanner<T> {
   void addOutput(TaskOutput output) {
     Range<Long> span = offsets.findOffsets(output.getSpan());
     if (span != null && !sourcesById.containsKey(output.getId())) {
-      addSource(new Source(output, span, /* isLocalSplit= */ false));
+      addSource(new Source(output, span, output.getNeedsLocalSplit()));
     }
   }
 

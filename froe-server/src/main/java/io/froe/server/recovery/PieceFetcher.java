@@ -10,6 +10,7 @@ import io.froe.storage.logsplit.BlockCompressor;
 import io.froe.storage.logsplit.BlockDecoder;
 import io.froe.storage.logsplit.BlockReceiver;
 import io.froe.storage.logsplit.BlockReceiver.BlockConsumer;
+import io.froe.storage.logsplit.ScratchWriteException;
 import io.froe.storage.logsplit.SplitSettings;
 import io.froe.transport.FrameConsumer;
 import io.froe.transport.Transport;
@@ -42,7 +43,13 @@ final class PieceFetcher {
 
   /** Runs {@code task} on this server and the calling thread, and passes on its blocks. */
   long splitLocally(SplitTask task, BlockConsumer consumer) throws IOException {
-    return fetchPieces(localWorker.runPrivateTask(task), task, new CompletableFuture<>(), consumer);
+    TaskOutput output;
+    try {
+      output = localWorker.runPrivateTask(task);
+    } catch (ScratchWriteException e) {
+      return localWorker.streamTask(task, decoder, consumer);
+    }
+    return fetchPieces(output, task, new CompletableFuture<>(), consumer);
   }
 
   /** Returns the number of bytes, after it has passed on every block that {@code task} asks for. */

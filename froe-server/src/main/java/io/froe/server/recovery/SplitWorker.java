@@ -23,7 +23,10 @@ import io.froe.runtime.memory.MemoryPool;
 import io.froe.runtime.memory.MemoryUse;
 import io.froe.server.hosting.CoordinatorLink;
 import io.froe.storage.logsplit.BlockCompressor;
+import io.froe.storage.logsplit.BlockDecoder;
+import io.froe.storage.logsplit.BlockReceiver.BlockConsumer;
 import io.froe.storage.logsplit.OutputStore;
+import io.froe.storage.logsplit.ScratchWriteException;
 import io.froe.storage.logsplit.SplitOutput;
 import io.froe.storage.logsplit.SplitSettings;
 import io.froe.transport.BulkStreams;
@@ -153,6 +156,11 @@ public final class SplitWorker {
     return Environment.submitTask(privateTaskExecutor, () -> runPrivateTask(task));
   }
 
+  /** See {@link TaskRunner#streamTask}. */
+  long streamTask(SplitTask task, BlockDecoder decoder, BlockConsumer consumer) throws IOException {
+    return runner.streamTask(task, decoder, consumer);
+  }
+
   MemoryBudget getLargeRecordBudget() {
     return largeRecordBudget;
   }
@@ -254,7 +262,13 @@ public final class SplitWorker {
               "server=%s cannot split %s: %s", address.getName(), describeSpan(task.getSpan()), e);
       logger.warn("{}", error);
       environment.reachProbe("split.attempt-failed");
-      report.addFailures(FailedAttempt.newBuilder().setSpan(task.getSpan()).setError(error));
+      FailedAttempt.Builder failure =
+          FailedAttempt.newBuilder().setSpan(task.getSpan()).setError(error);
+      if (e instanceof ScratchWriteException) {
+        failure.setFallbackOutput(
+            describeOutput(environment.nextRandomLong(), task).setNeedsLocalSplit(true));
+      }
+      report.addFailures(failure);
     }
     reportAttempts(report);
     CompletableFuture<Void> slot;
@@ -279,11 +293,14 @@ public final class SplitWorker {
   }
 
   private TaskOutput describeOutput(SplitOutput output) {
+    return describeOutput(output.getId(), output.getTask()).build();
+  }
+
+  private TaskOutput.Builder describeOutput(long outputId, SplitTask task) {
     return TaskOutput.newBuilder()
-        .setId(output.getId())
-        .setSpan(output.getTask().getSpan())
+        .setId(outputId)
+        .setSpan(task.getSpan())
         .setWorker(address)
-        .setBulkEndpoint(bulkEndpoint)
-        .build();
+        .setBulkEndpoint(bulkEndpoint);
   }
 }

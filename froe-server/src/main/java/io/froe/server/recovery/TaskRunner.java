@@ -6,10 +6,14 @@ import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.LogStore;
 import io.froe.runtime.memory.MemoryBudget;
 import io.froe.runtime.memory.MemoryReservation;
+import io.froe.storage.logsplit.BlockDecoder;
+import io.froe.storage.logsplit.BlockReceiver;
+import io.froe.storage.logsplit.BlockReceiver.BlockConsumer;
 import io.froe.storage.logsplit.LogPartitioner;
 import io.froe.storage.logsplit.OutputStore;
 import io.froe.storage.logsplit.SplitOutput;
 import io.froe.storage.logsplit.SplitSettings;
+import io.froe.storage.range.maintenance.TaskMutex;
 import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
 import java.time.Duration;
@@ -26,6 +30,7 @@ final class TaskRunner {
   private final long maxBytesPerSecond;
   private final Counter splitBytes;
   private final Deque<LogPartitioner> idlePartitioners = new ArrayDeque<>();
+  private final TaskMutex streamMutex;
   private long rateLimitEndNanos;
 
   TaskRunner(
@@ -36,6 +41,7 @@ final class TaskRunner {
       MemoryBudget largeRecordBudget,
       long bufferBytesPerTask) {
     this.environment = environment;
+    streamMutex = new TaskMutex(environment);
     this.fileStore = fileStore;
     this.outputs = outputs;
     this.largeRecordBudget = largeRecordBudget;
@@ -60,19 +66,54 @@ final class TaskRunner {
           task,
           reservation,
           (epoch, block, length) -> {
-            splitBytes.increment(length);
-            if (maxBytesPerSecond > 0) {
-              environment.sleep(reserveRate(length));
-            }
+            paceBlock(length);
             writer.addBlock(epoch, block, length);
           });
       environment.reachProbe(isPrivate ? "split.private-written" : "split.attempt-written");
       return writer.commitOutput(isPrivate);
     } finally {
-      synchronized (this) {
-        idlePartitioners.push(partitioner);
-      }
+      returnPartitioner(partitioner);
     }
+  }
+
+  /**
+   * Passes each block of {@code task} to {@code consumer} without storing it, and returns their
+   * length. Blocks. Such tasks run one at a time: while one waits for the memory to decode a large
+   * record, it holds that record without a reservation.
+   */
+  long streamTask(SplitTask task, BlockDecoder decoder, BlockConsumer consumer) throws IOException {
+    long[] byteCount = {0};
+    streamMutex.runExclusively(
+        () -> {
+          LogPartitioner partitioner = takePartitioner();
+          try (MemoryReservation reservation = new MemoryReservation(largeRecordBudget)) {
+            environment.reachProbe("split.streamed");
+            BlockReceiver receiver = new BlockReceiver(reservation, decoder, consumer);
+            partitioner.runTask(
+                fileStore,
+                task,
+                reservation,
+                (epoch, block, length) -> {
+                  paceBlock(length);
+                  byteCount[0] += length;
+                  receiver.addBlock(block, 0, length);
+                });
+          } finally {
+            returnPartitioner(partitioner);
+          }
+        });
+    return byteCount[0];
+  }
+
+  private void paceBlock(int length) {
+    splitBytes.increment(length);
+    if (maxBytesPerSecond > 0) {
+      environment.sleep(reserveRate(length));
+    }
+  }
+
+  private synchronized void returnPartitioner(LogPartitioner partitioner) {
+    idlePartitioners.push(partitioner);
   }
 
   synchronized void releaseBuffers() {

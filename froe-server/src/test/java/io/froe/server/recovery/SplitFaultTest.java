@@ -29,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Failures of workers, owners, coordinators and messages during a split. */
 class SplitFaultTest extends RecoveryTestBase {
@@ -143,9 +142,6 @@ class SplitFaultTest extends RecoveryTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/full-scratch-disks-block-recovery.md",
-      withExceptions = AssertionError.class)
   void recoversWhileEveryScratchDiskIsFull() throws IOException {
     startCluster(SCRATCH_ONLY);
     cluster.servers.forEach(server -> server.scratchStore.setFull(true));

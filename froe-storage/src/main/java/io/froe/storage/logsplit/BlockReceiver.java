@@ -34,7 +34,13 @@ public final class BlockReceiver implements AutoCloseable {
   private @Nullable ByteBuffer partialBlock;
 
   public BlockReceiver(MemoryBudget budget, BlockDecoder reusedDecoder, BlockConsumer consumer) {
-    reservation = new MemoryReservation(budget);
+    this(new MemoryReservation(budget), reusedDecoder, consumer);
+  }
+
+  /** What {@code reservation} holds before {@link #addBlock} stays reserved, beside the block. */
+  public BlockReceiver(
+      MemoryReservation reservation, BlockDecoder reusedDecoder, BlockConsumer consumer) {
+    this.reservation = reservation;
     this.reusedDecoder = reusedDecoder;
     this.consumer = consumer;
   }
@@ -58,7 +64,7 @@ public final class BlockReceiver implements AutoCloseable {
     }
     partialBlock = block.put(buffer, offset, length).hasRemaining() ? block : null;
     if (partialBlock == null) {
-      addBlock(block.array(), 0, block.capacity());
+      deliverBlock(block.array(), 0, block.capacity(), /* otherBytes= */ 0);
     }
   }
 
@@ -76,15 +82,21 @@ public final class BlockReceiver implements AutoCloseable {
   }
 
   public void addBlock(byte[] buffer, int offset, int length) throws IOException {
+    deliverBlock(buffer, offset, length, reservation.getReservedBytes());
+  }
+
+  private void deliverBlock(byte[] buffer, int offset, int length, long otherBytes)
+      throws IOException {
     try {
-      consumer.acceptBlock(decodeBlock(buffer, offset, length));
+      consumer.acceptBlock(decodeBlock(buffer, offset, length, otherBytes));
     } catch (MalformedEditException e) {
       consumer.rejectBlock(e);
     }
-    reservation.close();
+    reservation.shrinkTo(otherBytes);
   }
 
-  private BlockDecoder decodeBlock(byte[] buffer, int offset, int length) throws IOException {
+  private BlockDecoder decodeBlock(byte[] buffer, int offset, int length, long otherBytes)
+      throws IOException {
     boolean isLarge = length > MAX_UNRESERVED_BYTES / 2;
     // The reused decoder would retain a large block.
     BlockDecoder decoder = isLarge ? new BlockDecoder() : reusedDecoder;
@@ -92,7 +104,7 @@ public final class BlockReceiver implements AutoCloseable {
     if (isLarge || !decoder.tryDecodeExcept(ImmutableRangeSet.of(), MAX_UNRESERVED_BYTES)) {
       long entryBytes = decoder.estimateEntryBytes();
       // The consumer copies the entries.
-      reservation.growTo(length + 2 * entryBytes);
+      reservation.growTo(Math.max(otherBytes, length) + 2 * entryBytes);
       decoder = new BlockDecoder(Math.toIntExact(entryBytes));
       decoder.decodeBlock(buffer, offset, length);
     }

@@ -129,10 +129,14 @@ public final class OutputStore {
         blocks.add(new MemoryBlock(epoch, slice));
         return;
       }
-      if (uncommittedFile == null) {
-        uncommittedFile = scratchStore.createFile();
+      try {
+        if (uncommittedFile == null) {
+          uncommittedFile = scratchStore.createFile();
+        }
+        uncommittedFile.append(block, 0, length);
+      } catch (IOException e) {
+        throw new ScratchWriteException(e);
       }
-      uncommittedFile.append(block, 0, length);
       blocks.add(new FileBlock(epoch, uncommittedFile, fileLength, length));
       fileLength += length;
     }
