@@ -35,7 +35,7 @@ final class IsolationPolicy {
   private static final long MAX_RANGE_DELAY_MILLIS = 25_000;
   private static final Duration FIRST_RETRY_DELAY = Duration.ofMinutes(5);
   private static final int MAX_RETRY_DOUBLING_COUNT = 8;
-  private static final Duration REQUEST_DELAY = Duration.ofSeconds(30);
+  static final Duration REQUEST_DELAY = Duration.ofSeconds(30);
   private static final Duration MAINTENANCE_DELAY = Duration.ofMinutes(10);
 
   private IsolationPolicy() {}

@@ -20,7 +20,9 @@ import io.froe.protocol.WorkFailure;
 import io.froe.protocol.WorkFailuresChanged;
 import io.froe.protocol.WorkReport;
 import io.froe.runtime.Environment;
+import io.froe.storage.range.context.WorkTracker;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -53,6 +55,9 @@ public final class WorkIsolator implements CatalogListener {
   private final Set<Long> killedIncarnations = new HashSet<>();
   private final Multiset<Long> recentKillsByRangeId = HashMultiset.create();
 
+  /** The merge of a query belongs to no range, so its failures are not in the catalog. */
+  private final List<WorkFailure> mergeFailures = new ArrayList<>();
+
   /** {@code assignmentSender} sends a changed descriptor to the range's owner, if it has one. */
   public WorkIsolator(
       Environment environment, CatalogLog log, Consumer<RangeDescriptor> assignmentSender) {
@@ -83,6 +88,9 @@ public final class WorkIsolator implements CatalogListener {
     reportsByIncarnation.put(
         report.getIncarnation(), new ReceivedReport(report, environment.getMonotonicNanos()));
     for (WorkAttempt attempt : report.getCompletedList()) {
+      if (attempt.getEpoch() == WorkTracker.MERGE_EPOCH) {
+        mergeFailures.removeIf(failure -> failure.getWork().equals(attempt.getWork()));
+      }
       RangeDescriptor range = catalog.findRange(attempt.getRangeId());
       if (range != null && range.getEpoch() == attempt.getEpoch()) {
         setFailures(
@@ -94,7 +102,14 @@ public final class WorkIsolator implements CatalogListener {
     }
   }
 
-  /** Ends the isolations of the selected ranges. One more death isolates the same work again. */
+  public List<WorkFailure> getMergeFailures() {
+    return List.copyOf(mergeFailures);
+  }
+
+  /**
+   * Ends the isolations of the selected ranges, and of all merges. One more death isolates the same
+   * work again.
+   */
   public ReleaseReport releaseRanges(RangeSelection selection) {
     ReleaseReport.Builder report = ReleaseReport.newBuilder();
     for (RangeDescriptor range : TableDecisions.selectRangesWithDeleted(catalog, selection)) {
@@ -105,6 +120,10 @@ public final class WorkIsolator implements CatalogListener {
             range, range.getWorkFailuresList().stream().map(WorkIsolator::clearIsolation).toList());
       }
     }
+    mergeFailures.stream()
+        .filter(WorkFailures::isIsolated)
+        .forEach(failure -> report.addIsolations("merge: " + failure.getWork().getDetail()));
+    mergeFailures.replaceAll(WorkIsolator::clearIsolation);
     return report.build();
   }
 
@@ -146,6 +165,9 @@ public final class WorkIsolator implements CatalogListener {
                 .build());
       }
     }
+    if (!isKilled) {
+      recordMergeDeath(suspectsByEpoch.get(WorkTracker.MERGE_EPOCH));
+    }
     for (long rangeId : List.copyOf(server.getRangeIds())) {
       RangeDescriptor range = catalog.getRange(rangeId);
       if (isKilled
@@ -167,6 +189,26 @@ public final class WorkIsolator implements CatalogListener {
         }
       }
     }
+  }
+
+  private void recordMergeDeath(List<WorkAttempt> suspects) {
+    List<WorkFailure> failures = IsolationPolicy.recordDeath(mergeFailures, suspects);
+    for (WorkFailure failure : failures) {
+      if (WorkFailures.isIsolated(failure) && !mergeFailures.contains(failure)) {
+        logger.warn(
+            "Isolating the merge of {} after deathCount={}",
+            failure.getWork().getDetail(),
+            failure.getDeathCount());
+        log.getLoop()
+            .schedule(
+                IsolationPolicy.findRetryDelay(failure).orElse(IsolationPolicy.REQUEST_DELAY),
+                () ->
+                    mergeFailures.replaceAll(
+                        other -> other.equals(failure) ? clearIsolation(other) : other));
+      }
+    }
+    mergeFailures.clear();
+    mergeFailures.addAll(failures);
   }
 
   private boolean tryIgnoreKill(long rangeId) {

@@ -131,7 +131,9 @@ public final class ServerRequests {
         log.getLoop(),
         () -> {
           isolator.acceptReport(report);
-          return WorkReportResponse.getDefaultInstance();
+          return WorkReportResponse.newBuilder()
+              .addAllMergeFailures(isolator.getMergeFailures())
+              .build();
         });
   }
 

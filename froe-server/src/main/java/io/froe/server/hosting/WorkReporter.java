@@ -1,13 +1,18 @@
 package io.froe.server.hosting;
 
+import static java.util.Objects.requireNonNull;
+
 import io.froe.protocol.CoordinatorServiceGrpc;
 import io.froe.protocol.WorkReport;
+import io.froe.protocol.WorkReportResponse;
 import io.froe.runtime.Environment;
 import io.froe.storage.range.context.WorkTracker;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * Sends the server's running work to the coordinator. It uses neither the heartbeat, which can come
@@ -26,6 +31,8 @@ public final class WorkReporter implements WorkTracker.Reporter {
   private final Executor executor;
   private final AtomicBoolean isQueued = new AtomicBoolean();
   private final AtomicBoolean isScheduled = new AtomicBoolean();
+  private final AtomicReference<CompletableFuture<Void>> nextCompletion =
+      new AtomicReference<>(new CompletableFuture<>());
   private long reportCount;
 
   private WorkReporter(
@@ -61,12 +68,21 @@ public final class WorkReporter implements WorkTracker.Reporter {
   @Override
   public void awaitReport() {
     try {
-      environment.await(
-          locator.callOnce(
-              CoordinatorServiceGrpc.getReportWorkMethod(), createReport(), CALL_TIMEOUT));
+      WorkReportResponse response =
+          environment.await(
+              locator.callOnce(
+                  CoordinatorServiceGrpc.getReportWorkMethod(), createReport(), CALL_TIMEOUT));
+      tracker.setFailures(WorkTracker.MERGE_EPOCH, response.getMergeFailuresList());
     } catch (IOException | RuntimeException e) {
       scheduleReport(CALL_TIMEOUT);
     }
+  }
+
+  @Override
+  public CompletableFuture<Void> requestReport() {
+    CompletableFuture<Void> completion = requireNonNull(nextCompletion.get());
+    queueReport();
+    return completion;
   }
 
   private void scheduleReport(Duration delay) {
@@ -85,7 +101,10 @@ public final class WorkReporter implements WorkTracker.Reporter {
       executor.execute(
           () -> {
             isQueued.set(false);
+            CompletableFuture<Void> completion =
+                nextCompletion.getAndSet(new CompletableFuture<>());
             awaitReport();
+            completion.complete(null);
           });
     }
   }

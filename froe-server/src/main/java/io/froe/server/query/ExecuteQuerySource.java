@@ -39,6 +39,7 @@ final class ExecuteQuerySource implements PacedStream.Source<ExecuteQueryRespons
             .thenComposeAsync(
                 unparsedRequest -> {
                   QueryRequest request = new QueryRequest(unparsedRequest, meter);
+                  limits.setQueryText(request.getText());
                   return request
                       .bindQuery(context, meter, limits.renewDeadline())
                       .thenApplyAsync(
@@ -88,6 +89,7 @@ final class ExecuteQuerySource implements PacedStream.Source<ExecuteQueryRespons
     if (merger.join().isFinished()) {
       hasNextBatch = false;
       memoryBytes = responses.stream().mapToLong(ExecuteQueryResponse::getSerializedSize).sum();
+      limits.endMerge(/* isSuccess= */ true);
       endQuery(Code.OK.name());
     }
     batch.complete(new PacedStream.Batch<>(responses, memoryBytes));

@@ -8,6 +8,7 @@ import io.froe.runtime.Settings;
 import io.froe.server.routing.CoordinatorRoutes;
 import io.froe.server.scheduling.ApiSettings;
 import io.froe.sql.api.QueryCompiler;
+import io.froe.storage.range.context.WorkTracker;
 
 /** What the queries of one server share. */
 record QueryContext(
@@ -17,6 +18,7 @@ record QueryContext(
     CoordinatorRoutes routes,
     QueryCompiler compiler,
     ClusterClock clock,
+    WorkTracker workTracker,
     QueryScheduler scheduler) {
   static final int MAX_PARALLELISM = 256;
 

@@ -2,20 +2,35 @@ package io.froe.server.query;
 
 import com.google.rpc.Code;
 import io.froe.client.ClientSettings;
+import io.froe.protocol.RangeWork;
 import io.froe.runtime.Environment;
 import io.froe.runtime.memory.MemoryBudget;
 import io.froe.runtime.memory.MemorySettings;
 import io.froe.sql.value.QueryException;
 import io.froe.sql.value.QueryMeter;
+import io.froe.storage.range.context.WorkTracker;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The memory reservation, the processor share and the deadline of one call. Closing it stops the
  * call's work. Thread-safe.
  */
 final class QueryLimits implements QueryMeter.Limits, AutoCloseable {
+  // From either amount, the query is a suspect if this server dies.
+  private static final long COSTLY_BYTES = 8 << 20;
+  private static final long COSTLY_STEP_COUNT = 1 << 22;
+
+  /** Without a coordinator, a costly query goes on after this time. */
+  private static final Duration REPORT_TIMEOUT = Duration.ofMillis(200);
+
   private final Environment environment;
+  private final WorkTracker workTracker;
   private final QueryScheduler.CallExecutor executor;
   private final MemoryBudget budget;
   private final LongSupplier deadlineSupplier;
@@ -25,12 +40,19 @@ final class QueryLimits implements QueryMeter.Limits, AutoCloseable {
   private volatile boolean isCallDeadline;
   private volatile boolean isClosed;
 
+  // Confined to the call's current task. The text is null once the merge is tracked.
+  private @Nullable String untrackedText;
+  private long meteredBytes;
+  private long totalStepCount;
+
   // Guarded by this.
+  private WorkTracker.@Nullable Attempt merge;
   private long reservedBytes;
   private long peakBytes;
 
   QueryLimits(QueryContext context, MemoryBudget budget, LongSupplier deadlineSupplier) {
     environment = context.environment();
+    workTracker = context.workTracker();
     executor = context.scheduler().createCallExecutor();
     timeoutNanos = context.settings().get(ClientSettings.TIMEOUT).toNanos();
     this.budget = budget;
@@ -40,6 +62,10 @@ final class QueryLimits implements QueryMeter.Limits, AutoCloseable {
   /** Returns the executor for all parsing, planning and merging of the call. */
   Executor getExecutor() {
     return executor;
+  }
+
+  void setQueryText(String text) {
+    untrackedText = text;
   }
 
   /** Sets what frees optional memory of the call, on its current task, before a refusal. */
@@ -69,6 +95,8 @@ final class QueryLimits implements QueryMeter.Limits, AutoCloseable {
                   + ClientSettings.TIMEOUT.key()
                   + " without reading a page");
     }
+    totalStepCount += stepCount;
+    trackIfCostly();
     executor.consumeSteps(stepCount);
   }
 
@@ -77,6 +105,46 @@ final class QueryLimits implements QueryMeter.Limits, AutoCloseable {
     if (!tryReserveBytes(byteCount)) {
       reclaimer.run();
       reserveOrThrow(byteCount);
+    }
+    meteredBytes += byteCount;
+    trackIfCostly();
+  }
+
+  /** Tells the coordinator of a costly query before it goes on, and refuses an isolated one. */
+  private void trackIfCostly() {
+    if (untrackedText == null
+        || (meteredBytes < Math.min(COSTLY_BYTES, budget.getMaxBytes() / 2)
+            && totalStepCount < COSTLY_STEP_COUNT)) {
+      return;
+    }
+    RangeWork work = WorkTracker.createQueryWork(untrackedText);
+    untrackedText = null;
+    synchronized (this) {
+      checkOpen();
+      merge = workTracker.startMerge(work);
+    }
+    try {
+      environment.await(
+          CompletableFuture.anyOf(
+              workTracker.requestReport(), environment.createDelay(REPORT_TIMEOUT)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    if (workTracker.isIsolated(WorkTracker.MERGE_EPOCH, work)) {
+      throw new QueryException(
+          Code.FAILED_PRECONDITION,
+          "the request with "
+              + work.getDetail()
+              + " is isolated, because successive servers died while they merged it; see `froe admin release`");
+    }
+    environment.reachProbe("query.merge-tracked");
+  }
+
+  /** A success clears the query's failures. */
+  synchronized void endMerge(boolean isSuccess) {
+    if (merge != null) {
+      merge.endAttempt(isSuccess);
+      merge = null;
     }
   }
 
@@ -127,6 +195,7 @@ final class QueryLimits implements QueryMeter.Limits, AutoCloseable {
 
   @Override
   public synchronized void close() {
+    endMerge(/* isSuccess= */ false);
     releaseBytes(reservedBytes);
     isClosed = true;
   }

@@ -74,6 +74,10 @@ final class QueryRequest {
         "resume_token belongs to another query or to other parameters");
   }
 
+  String getText() {
+    return prepared.getText();
+  }
+
   boolean isResumed() {
     return !message.getResumeToken().isEmpty();
   }

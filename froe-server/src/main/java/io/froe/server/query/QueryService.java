@@ -69,6 +69,7 @@ public final class QueryService {
             routes,
             new QueryCompiler(),
             ranges.getClock(),
+            ranges.getWorkTracker(),
             new QueryScheduler(environment, Math.max(4, environment.getProcessorCount() / 2)));
     budget = ranges.getMemoryPool().getBudget(MemoryUse.QUERIES);
     this.stalledScans = stalledScans;
@@ -154,6 +155,7 @@ public final class QueryService {
 
   private CompletableFuture<ResultSetMetadata> describeQuery(
       PrepareQueryRequest request, QueryLimits limits) {
+    limits.setQueryText(request.getQuery());
     QueryMeter meter = new QueryMeter(limits);
     Map<String, Value> parameters = new HashMap<>();
     request

@@ -17,14 +17,10 @@ final class RequestWork {
   private RequestWork() {}
 
   static RangeWork describeRequest(RangeRequest request) throws IOException {
-    Hasher hasher = Hashing.sipHash24().newHasher();
     if (request.getScan().hasQuery()) {
-      // The time, the parameters and the bounds of a page differ between executions.
-      return WorkTracker.createWork(
-          RangeWork.Kind.REQUEST,
-          "type=QUERY hash="
-              + hasher.putUnencodedChars(request.getScan().getQuery().getText()).hash());
+      return WorkTracker.createQueryWork(request.getScan().getQuery().getText());
     }
+    Hasher hasher = Hashing.sipHash24().newHasher();
     request.toBuilder()
         .clearToken()
         .clearTimeoutMillis()

@@ -3,6 +3,7 @@ package io.froe.testing.query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.bigtable.v2.ExecuteQueryRequest;
 import io.froe.client.QueryResult;
 import io.froe.client.QueryScanner;
 import io.froe.simulation.SimulatedProcess;
@@ -56,6 +57,36 @@ final class QueryRetryTest {
     assertThat(mergers).hasSize(2);
     assertThat(result).isDone();
     assertThatThrownBy(() -> simulation.await(result)).hasMessageContaining("may be the cause");
+  }
+
+  /** Google's clients repeat a query on any number of servers. */
+  @Test
+  void serversRefuseAQueryThatEndedTwoOfThem() throws IOException {
+    String sql =
+        "SELECT LENGTH(REPLACE(REPLACE('%1$s', 'x', '%1$s'), 'x', '%1$s'))"
+            .formatted("x".repeat(60));
+    ExecuteQueryRequest.Builder request = QueryCluster.prepareQuery(cluster, sql);
+    simulation.addProbeListener(
+        (process, probe) -> {
+          if (probe.equals("query.merge-tracked") && mergers.size() < 3) {
+            mergers.add(process);
+            if (mergers.size() < 3) {
+              process.crash();
+            }
+          }
+        });
+    for (int index = 0; index < 2; index++) {
+      int serverIndex = index;
+      assertThatThrownBy(() -> QueryCluster.callServer(cluster, serverIndex, request))
+          .hasMessageContaining("UNAVAILABLE");
+      simulation.runFor(Duration.ofSeconds(5));
+    }
+
+    assertThatThrownBy(() -> QueryCluster.callServer(cluster, 2, request))
+        .hasMessageContainingAll("FAILED_PRECONDITION", "is isolated");
+    assertThat(QueryCluster.executeQuery(cluster, COUNT_SQL)).hasSize(1);
+    simulation.runFor(Duration.ofSeconds(30));
+    assertThat(QueryCluster.callServer(cluster, 3, request)).isNotEmpty();
   }
 
   @Test

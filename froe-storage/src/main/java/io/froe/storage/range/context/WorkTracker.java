@@ -1,6 +1,7 @@
 package io.froe.storage.range.context;
 
 import com.google.common.base.Ascii;
+import com.google.common.hash.Hashing;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.froe.protocol.RangeDescriptor;
 import io.froe.protocol.RangeWork;
@@ -13,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -20,6 +22,9 @@ import java.util.concurrent.TimeUnit;
  * they are the suspects that the coordinator may isolate. Thread-safe.
  */
 public final class WorkTracker {
+  /** Stands for the merges of queries, which belong to no range. No assignment has it. */
+  public static final long MERGE_EPOCH = 0;
+
   private static final int MAX_ERROR_LENGTH = 300;
 
   /** Tells the coordinator what {@link #createReport} returns. */
@@ -29,6 +34,11 @@ public final class WorkTracker {
 
     /** Blocks until the coordinator has a current report, or for a short timeout. */
     default void awaitReport() {}
+
+    /** Returns a future that completes once a report that starts from now on has ended. */
+    default CompletableFuture<Void> requestReport() {
+      return CompletableFuture.completedFuture(null);
+    }
   }
 
   /** Work that may block. */
@@ -58,6 +68,21 @@ public final class WorkTracker {
 
   public static RangeWork createWork(RangeWork.Kind kind, String detail) {
     return RangeWork.newBuilder().setKind(kind).setDetail(detail).build();
+  }
+
+  /** Names all executions of a query alike, whatever their time, parameters and pages. */
+  public static RangeWork createQueryWork(String text) {
+    return createWork(
+        RangeWork.Kind.REQUEST, "type=QUERY hash=" + Hashing.sipHash24().hashUnencodedChars(text));
+  }
+
+  /** See {@link Reporter#requestReport}. Its answer sets the failures of {@link #MERGE_EPOCH}. */
+  public CompletableFuture<Void> requestReport() {
+    return reporter.requestReport();
+  }
+
+  public Attempt startMerge(RangeWork work) {
+    return startAttempt(RangeDescriptor.newBuilder().setEpoch(MERGE_EPOCH).build(), work);
   }
 
   public void setReporter(Reporter reporter) {
