@@ -37,6 +37,7 @@ import io.froe.storage.range.maintenance.RangeCompactor;
 import io.froe.storage.range.maintenance.RangeFlusher;
 import io.froe.storage.range.maintenance.SplitKeyFinder;
 import io.froe.storage.range.replication.ReplicatedRange;
+import io.froe.storage.range.state.CommittedFiles;
 import io.froe.storage.range.state.FlushProgress;
 import io.froe.storage.range.state.RangeCore;
 import io.froe.storage.range.state.RangeStateMachine;
@@ -602,9 +603,8 @@ public final class Range {
   }
 
   private void measureInheritedFiles() {
-    try (RangeView view = core.tryAcquireView()) {
-      for (FileReference file :
-          view == null ? List.<FileReference>of() : view.getCommittedFiles()) {
+    try (CommittedFiles committed = core.tryRetainFiles()) {
+      for (FileReference file : committed == null ? List.<FileReference>of() : committed.files()) {
         if (file.hasBounds()) {
           core.runWork(
               RangeWork.Kind.OPEN,

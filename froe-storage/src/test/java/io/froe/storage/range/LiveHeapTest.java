@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.bigtable.v2.Mutation;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.memory.MemoryUse;
+import io.froe.simulation.Breakpoint;
 import io.froe.storage.range.admission.WriteOutcome;
 import io.froe.storage.range.context.RangeContext;
 import io.froe.storage.sstable.SsTableSettings;
@@ -97,6 +98,26 @@ class LiveHeapTest extends RangeTestBase {
     }
 
     assertThat(measureRetainedBytes(range)).isLessThan(heapBytes / 16 + TOLERANCE_BYTES);
+  }
+
+  @Test
+  void compactionKeepsNoFlushedMemtable() throws Exception {
+    Range range = fixture.createRange();
+    fixture.putRow(range, "row", "1");
+    range.flush();
+    Breakpoint pause = simulation.addBreakpoint("compaction.full");
+    var compaction = fixture.getOwner(range).startTask(() -> range.compact(true));
+    runUntilReached(pause);
+    for (int index = 0; index < 1000; index++) {
+      fixture.mutateRow(range, "row" + index, createCell("q".repeat(16 << 10)));
+    }
+    range.flush();
+
+    long liveBytes = measureLiveBytes();
+    pause.resume();
+    simulation.await(compaction);
+
+    assertThat(liveBytes - measureLiveBytes()).isLessThan(TOLERANCE_BYTES);
   }
 
   private void writeRows(Range range, int batchCount, List<Mutation> cells, boolean hasTokens)

@@ -6,7 +6,6 @@ import io.froe.protocol.ChangeHistory;
 import io.froe.protocol.CommitRequest;
 import io.froe.protocol.RangeState;
 import io.froe.protocol.RangeWork;
-import io.froe.storage.cell.CellSource;
 import io.froe.storage.change.ChangeFailureTimer;
 import io.froe.storage.change.ChangeFilePolicy;
 import io.froe.storage.change.ChangeFileRewriter;
@@ -14,9 +13,8 @@ import io.froe.storage.change.ChangeFileWriter;
 import io.froe.storage.change.ChangeLog;
 import io.froe.storage.range.context.RangeContext;
 import io.froe.storage.range.context.RangeSettings;
-import io.froe.storage.range.file.FileReference;
+import io.froe.storage.range.state.CommittedFiles;
 import io.froe.storage.range.state.RangeCore;
-import io.froe.storage.range.state.RangeView;
 import io.froe.storage.row.ReadHints;
 import io.froe.storage.row.RowResolver;
 import java.io.IOException;
@@ -227,26 +225,10 @@ public final class ChangeFileMaintainer {
   private CommittedFiles retainCommittedFiles() throws IOException {
     // A flush publishes its change file before its data files.
     flusher.awaitRunningFlushes();
-    try (RangeView view = core.tryAcquireView()) {
-      if (view == null) {
-        throw new IOException(core + " was closed, so its drop stays unexpanded");
-      }
-      view.getCommittedFiles().forEach(FileReference::retain);
-      return new CommittedFiles(view.getCommittedFiles());
+    CommittedFiles files = core.tryRetainFiles();
+    if (files == null) {
+      throw new IOException(core + " was closed, so its drop stays unexpanded");
     }
-  }
-
-  /** Keeps the data files of a view open, without its memtables. */
-  private record CommittedFiles(List<FileReference> files) implements AutoCloseable {
-    static final CommittedFiles NONE = new CommittedFiles(List.of());
-
-    List<CellSource> getSources() {
-      return files.stream().map(FileReference::getSource).toList();
-    }
-
-    @Override
-    public void close() {
-      files.forEach(FileReference::release);
-    }
+    return files;
   }
 }

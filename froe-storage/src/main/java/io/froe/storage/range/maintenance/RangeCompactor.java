@@ -11,6 +11,7 @@ import io.froe.protocol.RangeWork;
 import io.froe.storage.range.context.RangeContext;
 import io.froe.storage.range.file.FileAttempt;
 import io.froe.storage.range.file.FileReference;
+import io.froe.storage.range.state.CommittedFiles;
 import io.froe.storage.range.state.RangeCore;
 import io.froe.storage.range.state.RangeStateMachine;
 import io.froe.storage.range.state.RangeView;
@@ -151,11 +152,11 @@ public final class RangeCompactor {
     return timeMicros;
   }
 
-  private void compactSelectedFiles(boolean isFull) throws IOException {
+  private @Nullable PlannedCompaction planCompaction(boolean isFull) throws IOException {
     long clockMicros = core.getDiscardMicros();
     try (RangeView view = core.tryAcquireView()) {
       if (view == null || view.hasRecoveredRun() || view.getCommittedFiles().isEmpty()) {
-        return;
+        return null;
       }
       if (changeFiles.hasUnexpandedDrop()) {
         throw new IOException(
@@ -168,40 +169,56 @@ public final class RangeCompactor {
           throw new IOException(
               "the table of " + core + " is being changed; repeat the compaction");
         }
-        return;
+        return null;
       }
       Selection selection =
           isFull
               ? new Selection(0, files.size(), Selection.Reason.GARBAGE)
               : selectFiles(view, retention);
-      if (selection != null) {
-        long rateLimit =
-            isFull ? 0 : policy.getRateLimit(FileSummary.summarizeFiles(files), selection);
-        List<FileReference> inputs = selection.getInputs(files);
-        String cause = "a pending backup needs them";
-        try {
-          if (runJob(
-              new CompactionJob(core, retention, files, selection, /* isFallback= */ false),
-              inputs,
-              rateLimit)) {
-            return;
-          }
-        } catch (RowTooLargeException e) {
-          if (isFull) {
-            throw e;
-          }
-          cause = e.getMessage();
-        }
-        // Without a merge the files would accumulate, until they stop the server's writes.
-        verify(
-            runJob(
-                new CompactionJob(core, retention, files, selection, /* isFallback= */ true),
-                inputs,
-                rateLimit));
-        logger.warn("The files of {} are merged, but keep their removed cells: {}", core, cause);
-      }
+      return selection == null
+          ? null
+          : new PlannedCompaction(view.retainCommittedFiles(), retention, selection);
     }
   }
+
+  private void compactSelectedFiles(boolean isFull) throws IOException {
+    PlannedCompaction plan = planCompaction(isFull);
+    if (plan == null) {
+      return;
+    }
+    try (CommittedFiles committed = plan.committed()) {
+      List<FileReference> files = committed.files();
+      Retention retention = plan.retention();
+      Selection selection = plan.selection();
+      long rateLimit =
+          isFull ? 0 : policy.getRateLimit(FileSummary.summarizeFiles(files), selection);
+      List<FileReference> inputs = selection.getInputs(files);
+      String cause = "a pending backup needs them";
+      try {
+        if (runJob(
+            new CompactionJob(core, retention, files, selection, /* isFallback= */ false),
+            inputs,
+            rateLimit)) {
+          return;
+        }
+      } catch (RowTooLargeException e) {
+        if (isFull) {
+          throw e;
+        }
+        cause = e.getMessage();
+      }
+      // Without a merge the files would accumulate, until they stop the server's writes.
+      verify(
+          runJob(
+              new CompactionJob(core, retention, files, selection, /* isFallback= */ true),
+              inputs,
+              rateLimit));
+      logger.warn("The files of {} are merged, but keep their removed cells: {}", core, cause);
+    }
+  }
+
+  private record PlannedCompaction(
+      CommittedFiles committed, Retention retention, Selection selection) {}
 
   /** Returns false, and commits nothing, if the job has discarded cells of a pending backup. */
   private boolean runJob(CompactionJob job, List<FileReference> inputs, long rateLimit)

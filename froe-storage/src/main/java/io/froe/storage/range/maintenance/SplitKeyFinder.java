@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import io.froe.storage.range.file.FileReference;
 import io.froe.storage.range.file.FileReference.WeightedKey;
 import io.froe.storage.range.file.KeyBounds;
+import io.froe.storage.range.state.CommittedFiles;
 import io.froe.storage.range.state.RangeCore;
-import io.froe.storage.range.state.RangeView;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,11 +37,11 @@ public final class SplitKeyFinder {
   private static List<WeightedKey> weighKeys(RangeCore core, long unflushedBytes)
       throws IOException {
     List<WeightedKey> keys = new ArrayList<>();
-    try (RangeView view = core.tryAcquireView()) {
-      if (view == null) {
+    try (CommittedFiles committed = core.tryRetainFiles()) {
+      if (committed == null) {
         return keys;
       }
-      for (FileReference file : view.getCommittedFiles()) {
+      for (FileReference file : committed.files()) {
         keys.addAll(file.sampleKeys());
       }
     }

@@ -268,6 +268,13 @@ public final class RangeCore {
     return current;
   }
 
+  /** Like {@link #tryAcquireView}, without the memtables. */
+  public @Nullable CommittedFiles tryRetainFiles() {
+    try (RangeView current = tryAcquireView()) {
+      return current == null ? null : current.retainCommittedFiles();
+    }
+  }
+
   /** Returns the current view for its sizes alone, or null: its files may close at any time. */
   public @Nullable RangeView peekView() {
     return view;

@@ -93,6 +93,12 @@ public final class RangeView implements AutoCloseable {
     return committedFiles;
   }
 
+  /** Returns the committed files, which stay open until the caller closes the result. */
+  public CommittedFiles retainCommittedFiles() {
+    committedFiles.forEach(FileReference::retain);
+    return new CommittedFiles(committedFiles);
+  }
+
   /** Returns the heap of the range edits of all sources, which it loads. Blocks. */
   public long sumRangeEditBytes() throws IOException {
     long byteCount = 0;

@@ -58,14 +58,12 @@ public final class SavedTokens {
 
   private static void loadTokens(RangeCore core, Consumer<TokenTable> receiver) {
     RangeContext context = core.getContext();
-    try (RangeView view = core.tryAcquireView()) {
-      if (view != null) {
+    try (CommittedFiles committed = core.tryRetainFiles()) {
+      if (committed != null) {
         context.getEnvironment().reachProbe("token.load-history");
         receiver.accept(
             core.runWork(
-                RangeWork.Kind.OPEN,
-                "step=tokens",
-                () -> readTokens(core, view.getCommittedFiles())));
+                RangeWork.Kind.OPEN, "step=tokens", () -> readTokens(core, committed.files())));
       }
     } catch (IOException e) {
       logger.warn("{} cannot read its saved tokens; writes that need them wait", core, e);
