@@ -32,7 +32,9 @@ final class CaseMapping {
     if (text.length() <= PART_LENGTH) {
       return mapper.apply(text);
     }
-    StringBuilder result = new StringBuilder();
+    meter.allocateBytes(text.length());
+    meter.reserveCopies(text);
+    StringBuilder result = new StringBuilder(text.length());
     for (int start = 0, end; start < text.length(); start = end) {
       end = Math.min(text.length(), start + PART_LENGTH);
       if (end < text.length() && Character.isHighSurrogate(text.charAt(end - 1))) {
@@ -40,7 +42,8 @@ final class CaseMapping {
       }
       String part = mapper.apply(text.substring(start, end));
       meter.consumeSteps(PART_LENGTH / 8);
-      meter.allocateBytes(2L * part.length());
+      // A longer result makes the builder grow.
+      meter.allocateBytes((part.length() > end - start ? 8L : 2L) * part.length());
       result.append(part);
     }
     return result.toString();

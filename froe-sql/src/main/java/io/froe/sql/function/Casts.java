@@ -76,6 +76,9 @@ public final class Casts {
       return null;
     }
     if (source.fields().isEmpty()) {
+      if (source.kind() != target.kind()) {
+        meter.reserveCopies(value);
+      }
       return convertScalar(value, source, target);
     }
     List<?> elements = (List<?>) value;

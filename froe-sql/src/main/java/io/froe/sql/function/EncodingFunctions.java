@@ -8,6 +8,7 @@ import static io.froe.sql.value.SqlType.STRING;
 
 import com.google.common.base.CharMatcher;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.froe.sql.value.QueryException;
 import io.froe.sql.value.QueryMeter;
 import io.froe.sql.value.SqlType;
@@ -40,7 +41,9 @@ final class EncodingFunctions {
         FLOAT32,
         (ByteString bytes) ->
             (double) Float.intBitsToFloat((int) decodeBigEndian(bytes, Float.BYTES)));
-    catalog.addUnary("SAFE_CONVERT_BYTES_TO_STRING", BYTES, STRING, EncodingFunctions::decodeUtf8);
+    catalog.addOverload(
+        "SAFE_CONVERT_BYTES_TO_STRING",
+        Overload.createUnary(BYTES, STRING, EncodingFunctions::decodeUtf8).reserveArgumentCopies());
     addTextEncoding(
         catalog,
         "HEX",
@@ -68,21 +71,24 @@ final class EncodingFunctions {
             List.of(BYTES),
             STRING,
             (values, meter) -> {
-              meter.allocateBytes(3 * QueryMeter.estimateShallowBytes(values[0]));
+              meter.allocateBytes(QueryMeter.estimateShallowBytes(values[0]));
+              meter.reserveCopies(values[0]);
               return encoder.apply(((ByteString) values[0]).toByteArray());
             }));
-    catalog.addUnary(
+    catalog.addOverload(
         "FROM_" + name,
-        STRING,
-        BYTES,
-        (String text) -> {
-          try {
-            return ByteString.copyFrom(decoder.apply(text));
-          } catch (IllegalArgumentException e) {
-            throw QueryException.createEvaluationError(
-                "cannot decode " + ValueText.formatLiteral(STRING, text) + " as " + name);
-          }
-        });
+        Overload.createUnary(
+                STRING,
+                BYTES,
+                (String text) -> {
+                  try {
+                    return UnsafeByteOperations.unsafeWrap(decoder.apply(text));
+                  } catch (IllegalArgumentException e) {
+                    throw QueryException.createEvaluationError(
+                        "cannot decode " + ValueText.formatLiteral(STRING, text) + " as " + name);
+                  }
+                })
+            .reserveArgumentCopies());
   }
 
   /** Each invalid byte becomes U+FFFD, where Java has one for a whole truncated character. */

@@ -64,6 +64,7 @@ final class JsonValueEvaluator implements Evaluator {
     List<Object> steps = fixedSteps == null ? parseSteps(currentPath) : fixedSteps;
     meter.consumeValue(document);
     meter.allocateBytes(2 * QueryMeter.estimateShallowBytes(document));
+    meter.reserveCopies(document);
     String text = document instanceof ByteString bytes ? bytes.toStringUtf8() : (String) document;
     try {
       return findScalar(text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text, steps);

@@ -79,6 +79,23 @@ public record Overload(
             });
   }
 
+  /** Returns this overload, for a body that copies or converts its first argument. */
+  Overload reserveArgumentCopies() {
+    return new Overload(
+        parameterTypes,
+        resultType,
+        (arguments, meter) -> {
+          Evaluator[] meteredArguments = arguments.clone();
+          meteredArguments[0] =
+              row -> {
+                Object value = arguments[0].evaluateRow(row);
+                meter.reserveCopies(value);
+                return value;
+              };
+          return implementation.compileCall(meteredArguments, meter);
+        });
+  }
+
   /** Returns the overload without the last parameter, which then has {@code value}. */
   Overload bindLastArgument(Object value) {
     return new Overload(

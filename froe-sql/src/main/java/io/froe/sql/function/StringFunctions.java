@@ -42,8 +42,11 @@ final class StringFunctions {
             List.of(STRING),
             STRING,
             (values, meter) -> CaseMapping.convertToUpperCase((String) values[0], meter)));
-    catalog.addUnary(
-        "TRIM", STRING, STRING, (String text) -> CharMatcher.whitespace().trimFrom(text));
+    catalog.addOverload(
+        "TRIM",
+        Overload.createUnary(
+                STRING, STRING, (String text) -> CharMatcher.whitespace().trimFrom(text))
+            .reserveArgumentCopies());
     for (SqlType type : List.of(STRING, BYTES)) {
       List<SqlType> pair = List.of(type, type);
       catalog.addOverload(
@@ -71,7 +74,7 @@ final class StringFunctions {
               List.of(type, INT64, INT64),
               type,
               (values, meter) ->
-                  getSubstring((String) values[0], (Long) values[1], (Long) values[2])));
+                  getSubstring((String) values[0], (Long) values[1], (Long) values[2], meter)));
       catalog.addWithDefault(
           "SPLIT",
           type.equals(STRING) ? "," : ByteString.copyFromUtf8(","),
@@ -156,7 +159,7 @@ final class StringFunctions {
         : joinParts(splitText((String) values[0], part, meter), (String) values[2], meter);
   }
 
-  private static String getSubstring(String text, long position, long length) {
+  private static String getSubstring(String text, long position, long length, QueryMeter meter) {
     if (length < 0) {
       throw QueryException.createEvaluationError("SUBSTR has the negative length=" + length);
     }
@@ -164,9 +167,10 @@ final class StringFunctions {
     int skippedCount =
         (int) Longs.constrainToRange(position < 0 ? count + position : position - 1, 0, count);
     int startIndex = text.offsetByCodePoints(0, skippedCount);
-    return text.substring(
-        startIndex,
-        text.offsetByCodePoints(startIndex, (int) Math.min(length, count - skippedCount)));
+    int endIndex =
+        text.offsetByCodePoints(startIndex, (int) Math.min(length, count - skippedCount));
+    meter.reserveCharacters(endIndex - startIndex);
+    return text.substring(startIndex, endIndex);
   }
 
   private static List<String> splitText(String text, String delimiter, QueryMeter meter) {

@@ -103,11 +103,12 @@ final class TimeFunctions {
         "TIMESTAMP",
         DEFAULT_ZONE,
         Overload.createBinary(
-            STRING,
-            STRING,
-            TIMESTAMP,
-            (String text, String zone) ->
-                Timestamps.parseTimestamp(text.strip(), parseZone(zone))));
+                STRING,
+                STRING,
+                TIMESTAMP,
+                (String text, String zone) ->
+                    Timestamps.parseTimestamp(text.strip(), parseZone(zone)))
+            .reserveArgumentCopies());
     catalog.addWithDefault(
         "TIMESTAMP",
         DEFAULT_ZONE,

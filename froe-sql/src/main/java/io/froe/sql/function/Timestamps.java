@@ -35,6 +35,8 @@ public final class Timestamps {
           "(\\d{4})-(\\d\\d?)-(\\d\\d?)(?:[Tt ](\\d\\d?):(\\d\\d?)(?::(\\d\\d?)(?:\\.(\\d{1,6}))?)? ?([-+A-Za-z].{0,63})?)?");
 
   /** Includes the forms with single digits, which {@link ZoneId#of} refuses. */
+  private static final int MAX_ZONE_LENGTH = 100;
+
   private static final Pattern OFFSET_PATTERN =
       Pattern.compile("(?:UTC)?([+-])(\\d\\d?):(\\d\\d?)");
 
@@ -70,6 +72,10 @@ public final class Timestamps {
   }
 
   static ZoneId parseZone(String name) {
+    // The JDK's exception would copy the name.
+    if (name.length() > MAX_ZONE_LENGTH) {
+      throw createZoneError(name);
+    }
     try {
       if (Ascii.equalsIgnoreCase(name, "UTC") || name.equals("z")) {
         return ZoneOffset.UTC;
@@ -82,11 +88,15 @@ public final class Timestamps {
       return ZoneOffset.ofHoursMinutes(
           sign * Integer.parseInt(offset.group(2)), sign * Integer.parseInt(offset.group(3)));
     } catch (DateTimeException e) {
-      throw QueryException.createEvaluationError(
-          "the time zone "
-              + ValueText.formatLiteral(STRING, name)
-              + " is unknown, expected a form such as Europe/Oslo or +01:00");
+      throw createZoneError(name);
     }
+  }
+
+  private static QueryException createZoneError(String name) {
+    return QueryException.createEvaluationError(
+        "the time zone "
+            + ValueText.formatLiteral(STRING, name)
+            + " is unknown, expected a form such as Europe/Oslo or +01:00");
   }
 
   static long parseTimestamp(String text, ZoneId defaultZone) {

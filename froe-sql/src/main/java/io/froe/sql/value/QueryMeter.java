@@ -16,6 +16,9 @@ public final class QueryMeter {
   private static final int RESERVATION_UNIT_BYTES = 16 << 10;
   private static final int BYTES_PER_STEP = 64;
 
+  /** A buffer and a result, both in UTF-16. */
+  private static final int COPY_BYTES_PER_CHARACTER = 4;
+
   /** The server's limits. Each method throws an unchecked exception to stop the query. */
   public interface Limits {
     /** Adds to the query's reservation, which never shrinks. */
@@ -52,6 +55,24 @@ public final class QueryMeter {
   public void allocateBytes(long byteCount) {
     temporaryBytes += byteCount;
     growReservation();
+  }
+
+  /**
+   * Reserves the memory in which a function converts or copies {@code value}, if that is a string
+   * or bytes. The caller counts the result afterwards, within the same reservation.
+   */
+  public void reserveCopies(@Nullable Object value) {
+    if (value instanceof String text) {
+      reserveCharacters(text.length());
+    } else if (value instanceof ByteString bytes) {
+      reserveCharacters(bytes.size());
+    }
+  }
+
+  /** Like {@link #reserveCopies}, for a string of {@code length}. */
+  public void reserveCharacters(long length) {
+    allocateBytes(COPY_BYTES_PER_CHARACTER * length);
+    temporaryBytes -= COPY_BYTES_PER_CHARACTER * length;
   }
 
   /** Counts retained memory, or releases it if {@code byteCount} is negative. */
