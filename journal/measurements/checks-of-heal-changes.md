@@ -32,7 +32,7 @@ Each was seen once, or only read.
 | The end of a simulated run | [A refusal for lack of a cluster time](../bugs/retried-batch-counted-as-unanswered.md) restarts its 60 s for all requests |
 | `CatalogRestoreTest` | That no log of the mirror remains, since one is now always open. A new case covers a superseded state |
 
-The first three have since got their cases back; `FinalizationTest` now names both entries.
+The first three are as strict as before again. `FinalizationTest` now names both entries of `/catalog`.
 
 ## One failure from outside
 

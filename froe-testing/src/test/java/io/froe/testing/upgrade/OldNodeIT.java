@@ -114,16 +114,17 @@ final class OldNodeIT {
     launcher.awaitServing(LocalCluster.START_TIMEOUT);
     launcher.pauseNode("coordinator-0");
     try (PortRange unusedPorts = PortRange.reservePorts(1)) {
-      String address = "127.0.0.1:" + unusedPorts.getFirstPort();
+      String portSuffix = ":" + unusedPorts.getFirstPort();
       launcher.startNode(
-          "coordinator-1", Map.of(NAMENODES_KEY, address, "store.namenode-retry-timeout", "1s"));
+          "coordinator-1",
+          Map.of(NAMENODES_KEY, "127.0.0.1" + portSuffix, "store.namenode-retry-timeout", "1s"));
       startAsPrevious("coordinator-1");
       Polling.waitUntil(
           "the old coordinator is elected",
           LocalCluster.START_TIMEOUT,
           () ->
               Files.readAllLines(launcher.getLogFile("coordinator-1")).stream()
-                  .anyMatch(line -> line.contains("The takeover") && line.contains(address)));
+                  .anyMatch(line -> line.contains("The takeover") && line.contains(portSuffix)));
 
       launcher.resumeNode("coordinator-0");
 
