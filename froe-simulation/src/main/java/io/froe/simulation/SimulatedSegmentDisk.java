@@ -125,6 +125,12 @@ public final class SimulatedSegmentDisk implements SegmentDisk {
     return freeBytes - reservedBytes;
   }
 
+  /** As on a DataNode, the catalog may use what other replicas have reserved. */
+  @Override
+  public long getCatalogBytes() {
+    return freeBytes;
+  }
+
   @Override
   public void reserveSpace(long byteCount) {
     reservedBytes += byteCount;

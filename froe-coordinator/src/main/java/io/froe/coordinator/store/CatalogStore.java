@@ -154,6 +154,8 @@ public final class CatalogStore {
     long listedMillis = measureMillisSince(startNanos);
     long restoreId = root.restoreId;
     List<Integer> markedVersions = root.markedVersions;
+    // The new log is created before the catalog is loaded, and its kind depends on the version.
+    environment.getClusterVersion().acceptNumber(Collections.min(markedVersions));
     CatalogDirectory previous = root.directory;
     boolean isUnsupported =
         !previous.hasCurrentFormat() || Collections.max(markedVersions) < ClusterVersion.PREVIOUS;

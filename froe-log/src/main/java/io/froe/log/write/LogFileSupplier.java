@@ -23,6 +23,7 @@ import io.froe.runtime.filestore.LogStore;
 import io.froe.runtime.filestore.PipelinedFile;
 import io.froe.runtime.filestore.Quorum;
 import io.froe.runtime.filestore.SegmentLayout;
+import io.froe.runtime.filestore.StorePaths;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
@@ -195,7 +196,12 @@ final class LogFileSupplier {
       // Each abandoned file stays until the log is trimmed, so further attempts need a trial first.
       if (failedPipelines.size() == MAX_FAILED_PIPELINE_COUNT
           && !TrialLogFile.tryWriteFile(
-              environment, fileStore, settings, avoidedNodes, failedPipelines::add)) {
+              environment,
+              fileStore,
+              settings,
+              StorePaths.isCatalogLog(path),
+              avoidedNodes,
+              failedPipelines::add)) {
         avoidedNodes = findSuspects(failedPipelines);
         sleepBeforeRetry(failureCount);
         continue;

@@ -34,7 +34,8 @@ public final class TrialLogFile {
     try {
       Set<String> avoidedNodes =
           Maps.filterValues(fileStore.listStorageNodes(), avoidedHosts::contains).keySet();
-      return tryWriteFile(environment, fileStore, settings, avoidedNodes, nodes -> {});
+      return tryWriteFile(
+          environment, fileStore, settings, /* isForCatalog= */ false, avoidedNodes, nodes -> {});
     } catch (IOException e) {
       logger.warn("Cannot list the storage nodes for a new log file: {}", e.toString());
       return false;
@@ -46,10 +47,12 @@ public final class TrialLogFile {
       Environment environment,
       LogStore fileStore,
       Settings settings,
+      boolean isForCatalog,
       Set<String> avoidedNodes,
       Consumer<Set<String>> failureListener) {
-    String path =
-        StorePaths.PROBE_ROOT + "/trial-" + Long.toHexString(environment.nextRandomLong());
+    String prefix =
+        isForCatalog ? StorePaths.CATALOG_TRIAL_PREFIX : StorePaths.PROBE_ROOT + "/trial-";
+    String path = prefix + Long.toHexString(environment.nextRandomLong());
     try {
       fileStore.createDirectories(StorePaths.PROBE_ROOT);
       WritableFile file =

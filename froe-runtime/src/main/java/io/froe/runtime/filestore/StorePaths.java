@@ -29,11 +29,16 @@ public final class StorePaths {
   private static final Pattern SERVER_DIRECTORY_NAME =
       Pattern.compile("([1-9][0-9]{0,17})(" + SEALED_SUFFIX + ")?");
 
+  /** Starts the path of a trial file that may use the catalog's space. */
+  public static final String CATALOG_TRIAL_PREFIX = PROBE_ROOT + "/trial-catalog-";
+
   private StorePaths() {}
 
   /** Returns whether a coordinator writes the log file at {@code path}. */
   public static boolean isCatalogLog(String path) {
-    return path.startsWith(CATALOG_ROOT + "/") || path.startsWith(MIRROR_LOG_ROOT + "/");
+    return path.startsWith(CATALOG_ROOT + "/")
+        || path.startsWith(MIRROR_LOG_ROOT + "/")
+        || path.startsWith(CATALOG_TRIAL_PREFIX);
   }
 
   public static String getLogDirectory(long incarnation) {

@@ -2,6 +2,7 @@ package io.froe.testing.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.StorePaths;
 import io.froe.simulation.StorageNode;
 import java.io.IOException;
@@ -37,6 +38,25 @@ final class FileStoreWaitTest {
   @Test
   void deletesATableWithOnlyTheSpaceOfTheCatalogsReserve() throws IOException {
     verifyDeletionAfterTakeoverOnFullDisks(/* freedBytes= */ 16 << 20);
+  }
+
+  /** An HDFS file would need room for a whole block, which a full disk lacks. */
+  @Test
+  void startsTheCatalogsLogWithASegmentAfterARestart() throws IOException {
+    try (SimulatedCluster cluster =
+        SimulatedCluster.createBuilder(1).setCoordinatorCount(1).startCluster()) {
+      cluster.awaitActiveCoordinator().crash();
+      // The process is elected before it has followed the catalog.
+      cluster.getSimulation().runFor(Duration.ofSeconds(30));
+      cluster.startStoppedNodes();
+      cluster.createTable();
+
+      FileStore store = cluster.getHdfs().connectDirectly();
+      assertThat(cluster.getHdfs().listFiles("/catalog/"))
+          .filteredOn(path -> path.endsWith("/log-2/0000000001.log"))
+          .singleElement()
+          .satisfies(path -> assertThat(store.isSegment(path)).isTrue());
+    }
   }
 
   private static void verifyWriteAfterLossOfQuorums(boolean hasNameNode) throws IOException {
