@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -154,6 +155,17 @@ class DialectTest {
     assertRefused(
         "SELECT 1 FROM t" + ", UNNEST([1, 2, 3, 4, 5, 6, 7, 8])".repeat(20) + " x WHERE x = 0",
         "step limit");
+  }
+
+  @Test
+  void derivationOfKeyRangesIsMetered() {
+    String keys =
+        IntStream.range(0, 1500).mapToObj(key -> "'" + key + "'").collect(Collectors.joining(","));
+    String condition =
+        "(_key = 'a' OR _key > '' AND ".repeat(30) + "_key IN (" + keys + ")" + ")".repeat(30);
+    String text = "SELECT 1 FROM t WHERE " + (condition + " AND ").repeat(4) + "TRUE";
+
+    assertThatThrownBy(() -> TABLE.compileQuery(text, Map.of())).hasMessage("step limit");
   }
 
   @Test

@@ -32,7 +32,7 @@ public final class Planner {
     moveFilterBeforeProjection(operators);
     inlineProjection(operators);
     ColumnUsage usage = ColumnPruner.pruneColumns(operators, table.getColumnTypes());
-    ScanDeriver deriver = new ScanDeriver(table);
+    ScanDeriver deriver = new ScanDeriver(table, meter);
     List<Operator> ownerOperators = new ArrayList<>();
     boolean isReversed = false;
     int index = 0;

@@ -51,6 +51,7 @@ final class ScanDeriver {
           "JSON_VALUE");
 
   private final TableLayout layout;
+  private final QueryMeter meter;
   private final List<RangeSet<Bound>> rangesByKeyColumn = new ArrayList<>();
   private final List<Expression> keyConditions = new ArrayList<>();
   private final RangeSet<Bound> timestamps = ValueRanges.createUnbounded();
@@ -80,7 +81,8 @@ final class ScanDeriver {
 
   private boolean aggregatesOnlyLatest;
 
-  ScanDeriver(TableLayout layout) {
+  ScanDeriver(TableLayout layout, QueryMeter meter) {
+    this.meter = meter;
     this.layout = layout;
     types = layout.getColumnTypes();
     origins = new ArrayList<>(IntStream.range(0, types.size()).boxed().toList());
@@ -198,10 +200,10 @@ final class ScanDeriver {
     for (int index = 0; index < rangesByKeyColumn.size(); index++) {
       int origin = index;
       ValueRanges.restrictRanges(
-          rangesByKeyColumn.get(index), condition, operand -> hasOrigin(operand, origin));
+          rangesByKeyColumn.get(index), condition, operand -> hasOrigin(operand, origin), meter);
     }
     ValueRanges.restrictRanges(
-        timestamps, condition, operand -> hasOrigin(operand, CELL_TIMESTAMP));
+        timestamps, condition, operand -> hasOrigin(operand, CELL_TIMESTAMP), meter);
     hasInspectedCells |= usesCells(condition);
     if (usesOnlyKey(condition)) {
       keyConditions.add(

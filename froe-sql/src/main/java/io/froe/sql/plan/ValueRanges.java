@@ -11,6 +11,7 @@ import com.google.protobuf.ByteString;
 import io.froe.protocol.keys.RowKeys;
 import io.froe.sql.plan.Expression.Call;
 import io.froe.sql.plan.Expression.Constant;
+import io.froe.sql.value.QueryMeter;
 import io.froe.sql.value.ValueOrder;
 import java.util.List;
 import java.util.Objects;
@@ -29,6 +30,9 @@ final class ValueRanges {
     }
   }
 
+  private static final long STEPS_PER_RANGE = 8;
+  private static final long BYTES_PER_RANGE = 3L * QueryMeter.OBJECT_BYTES;
+
   private ValueRanges() {}
 
   static RangeSet<Bound> createUnbounded() {
@@ -37,7 +41,11 @@ final class ValueRanges {
 
   /** Removes from {@code ranges} the values that {@code condition} excludes. */
   static void restrictRanges(
-      RangeSet<Bound> ranges, Expression condition, Predicate<Expression> isColumn) {
+      RangeSet<Bound> ranges,
+      Expression condition,
+      Predicate<Expression> isColumn,
+      QueryMeter meter) {
+    meter.consumeSteps(1);
     if (condition instanceof Constant constant && !Objects.equals(constant.value(), true)) {
       ranges.clear();
     }
@@ -46,22 +54,27 @@ final class ValueRanges {
     }
     List<Expression> arguments = call.arguments();
     if (call.name().equals("AND")) {
-      arguments.forEach(argument -> restrictRanges(ranges, argument, isColumn));
+      arguments.forEach(argument -> restrictRanges(ranges, argument, isColumn, meter));
     } else if (call.name().equals("OR")) {
       RangeSet<Bound> union = TreeRangeSet.create();
       for (Expression argument : arguments) {
         RangeSet<Bound> alternative = createUnbounded();
-        restrictRanges(alternative, argument, isColumn);
+        restrictRanges(alternative, argument, isColumn, meter);
+        int previousCount = union.asRanges().size();
+        meter.consumeSteps(STEPS_PER_RANGE * alternative.asRanges().size());
         union.addAll(alternative);
+        meter.retainBytes(BYTES_PER_RANGE * (union.asRanges().size() - previousCount));
       }
-      ranges.removeAll(union.complement());
+      intersectRanges(ranges, union, meter);
+      meter.retainBytes(-BYTES_PER_RANGE * union.asRanges().size());
     } else if (isColumn.test(arguments.get(0))
         && arguments.stream().skip(1).allMatch(Constant.class::isInstance)) {
-      ranges.removeAll(
+      intersectRanges(
+          ranges,
           findMatches(
-                  call.name(),
-                  arguments.stream().skip(1).map(argument -> ((Constant) argument).value()))
-              .complement());
+              call.name(),
+              arguments.stream().skip(1).map(argument -> ((Constant) argument).value())),
+          meter);
     }
     for (Comparison comparison : Comparison.matchCondition(call)) {
       if (isColumn.test(comparison.operand())) {
@@ -74,6 +87,12 @@ final class ValueRanges {
         }
       }
     }
+  }
+
+  private static void intersectRanges(
+      RangeSet<Bound> ranges, RangeSet<Bound> other, QueryMeter meter) {
+    meter.consumeSteps(STEPS_PER_RANGE * other.asRanges().size());
+    ranges.removeAll(other.complement());
   }
 
   private static RangeSet<Bound> findMatches(String functionName, Stream<?> operands) {

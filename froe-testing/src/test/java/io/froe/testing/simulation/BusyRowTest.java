@@ -276,16 +276,21 @@ final class BusyRowTest {
     awaitAll(writes);
   }
 
-  /** The connection's last ping is 350 ms old, which is more than a tenth of the timeout. */
+  /** The request is 20 ms in transit, and the acknowledgment of its first ping 340 ms. */
   @Test
   void failsNoWriteBeforeTheLastTenthOfItsTimeout() throws IOException {
     cluster.getProcess("coordinator-0").crash();
     cluster.getProcess("server-0").crash();
-    simulation.await(startWrite("server-1", "z", WriteKind.PUT, "v"));
-    simulation.runFor(Duration.ofMillis(350));
-
+    simulation.runFor(Duration.ofMillis(100));
+    Duration delay = Duration.ofMillis(20);
+    network.setLinkQuality(CLIENT_HOST, LinkQuality.createDelayed(delay));
     CompletableFuture<?> write = startWrite("server-1", ROW, WriteKind.PUT, "v");
-    simulation.runFor(TIMEOUT.multipliedBy(89).dividedBy(100));
+    simulation.runFor(delay.dividedBy(2));
+    network.setLinkQuality(CLIENT_HOST, LinkQuality.createDelayed(Duration.ofMillis(340)));
+    simulation.runFor(delay);
+    network.setLinkQuality(CLIENT_HOST, LinkQuality.createDelayed(delay));
+
+    simulation.runFor(TIMEOUT.multipliedBy(88).dividedBy(100));
 
     assertThat(write).isNotDone();
     assertThat(table.awaitCode(write)).isEqualTo(Code.UNAVAILABLE);
