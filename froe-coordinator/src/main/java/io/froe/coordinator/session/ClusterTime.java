@@ -58,6 +58,9 @@ public final class ClusterTime {
   private boolean hadRegression;
   private long publishedJumpMicros;
 
+  /** The sum of all steps, during a regression whose start this term has observed. */
+  private OptionalLong regressionSumMicros = OptionalLong.empty();
+
   /** This term's last record, with the fields that the catalog omits before finalization. */
   private @Nullable ClockJump termJump;
 
@@ -214,7 +217,11 @@ public final class ClusterTime {
     if (retentionMicros - recordedMicros >= RECORD_INTERVAL_MICROS) {
       log.appendRecord(CatalogRecord.newBuilder().setRetentionTimeMicros(retentionMicros));
     }
-    addStep(isFirstTime ? findUnobservedStepMicros() : hadRegression ? 0 : stepMicros);
+    if (isFirstTime) {
+      addStep(findUnobservedStepMicros());
+    } else {
+      followStep(isStep ? stepMicros : 0);
+    }
     long jumpMicros = getJump().getLengthMicros();
     clock.setJumpRecorded(jumpMicros > 0);
     boolean hasJumpChanged = jumpMicros != publishedJumpMicros;
@@ -239,6 +246,20 @@ public final class ClusterTime {
         .map(expiryOffsetMicros -> offsetMicros.getAsLong() - expiryOffsetMicros - expiryLagMicros)
         .min()
         .orElse(isCorrected ? -jump.getLengthMicros() : 0);
+  }
+
+  /** The steps that end a regression count only as far as they exceed those that began it. */
+  private void followStep(long stepMicros) {
+    if (!hadRegression) {
+      long sumMicros = getJump().getLengthMicros() + getJump().getStepSumMicros() + stepMicros;
+      regressionSumMicros = hasRegression() ? OptionalLong.of(sumMicros) : OptionalLong.empty();
+      addStep(stepMicros);
+    } else if (regressionSumMicros.isPresent()) {
+      regressionSumMicros = OptionalLong.of(regressionSumMicros.getAsLong() + stepMicros);
+      if (!hasRegression()) {
+        addStep(Math.max(0, regressionSumMicros.getAsLong()));
+      }
+    }
   }
 
   /** Adds a step of the cluster's time, in either direction, to the recorded sum. */

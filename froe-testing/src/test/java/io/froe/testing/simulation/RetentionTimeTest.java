@@ -134,6 +134,14 @@ final class RetentionTimeTest {
   }
 
   @Test
+  void hidesNoCellAfterTheCorrectionOfARegressionOvershoots() throws IOException {
+    setClocks(Duration.ofMinutes(-5), Duration.ZERO);
+    setClocks(JUMP, Duration.ZERO);
+
+    assertThat(table.readPresence("server-1", "a")).contains(true);
+  }
+
+  @Test
   void hidesNoCellAfterAJumpDuringATakeover() throws IOException {
     setClocksWithoutCoordinators(JUMP);
 
