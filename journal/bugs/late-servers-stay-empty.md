@@ -6,7 +6,7 @@
 
 **Cause.** [The limits of a recovery](first-server-gets-all-ranges.md) grow while ranges wait, so that absent servers block nothing. The balancer then moved 4 ranges of a server in each round of 0.55 s, whatever the imbalance.
 
-**Fix.** That limit is multiplied by each 250 ranges that the destination has fewer, up to the 200 moves of a round. The further moves take any movable range, so that they share one pass over the source. With 18,000 ranges on 6 servers, the fullest fell from 7,665 to 3,660 within a simulated minute.
+**Fix.** That limit is multiplied by each 250 ranges that the destination has fewer, up to the 200 moves of a round. The further moves take any movable range, so that they share one pass over the source. With 18,000 ranges on 6 servers, the fullest fell from 7,665 to 3,660 within a simulated minute. With 80,000 on 20, the 200 moves of a round are the limit: 90 s after that minute, the fullest still had 5,356 against a mean of 4,000, which misses the test's bound of 1.25 times the mean.
 
 Slower growth of the limits would keep ranges closed for longer, and was not built.
 
