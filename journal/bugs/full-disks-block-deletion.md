@@ -13,7 +13,7 @@ Two more causes showed in the tests, and also affected disks that only Froe had 
 - A coordinator that was elected right after its start learned the cluster version only from its first record. Its first log file was therefore an HDFS file, which needs room for a whole block. It now accepts the version of the markers, as a standby does.
 - After 12 failed files, a log waits for a trial file, and the catalog's trial needed the space of a server's log. It now needs the catalog's.
 
-**Test.** `FileStoreWaitTest.startsTheCatalogsLogWithASegmentAfterARestart`, `CatalogReserveTest`, and `FileStoreWaitTest.deletesATableWithOnlyTheSpaceOfTheCatalogsReserve`. They replace an expected failure, because a simulated disk has no `CatalogReserve`.
+**Test.** `FileStoreWaitTest.startsTheCatalogsLogWithASegmentAfterARestart`, `CatalogReserveTest`, and `FileStoreWaitTest.deletesATableWithOnlyTheSpaceOfTheCatalogsReserve`. They replace an expected failure, because a simulated disk has no `CatalogReserve`. On real processes with four full `tmpfs` disks and a restarted coordinator, `table delete` failed with the file alone, and succeeded with all three changes.
 
 **Cost.** 16 MB of each volume. Earlier releases ignore the file.
 

@@ -20,4 +20,4 @@ That alone passed in the simulation, but on real processes 376 logs still abando
 
 A segment's writer sees each replica, and so needs no memory of earlier stalls. While no replica at all has flushed a sync, for up to 4 s, it abandons no header, orders no replacement for a standby that is stalled alike, and moves to no segment with fewer replicas. One stalled DataNode is left as fast as before. `stopsReplacingSegmentsWhileEveryDataNodeStallsIntermittently` shows it. The cost, reasoned: if all nodes of both segments stall and others work, the log waits up to 4 s longer.
 
-**Open.** The pipeline of an HDFS file hides its replicas, so logs before finalization still do this. `stopsReplacingHdfsFilesWhileEveryDataNodeStallsIntermittently` is expected to fail.
+**Open.** The pipeline of an HDFS file hides its replicas, so logs before finalization still do this, and the finalization ends it. `stopsReplacingHdfsFilesWhileEveryDataNodeStallsIntermittently` is expected to fail.

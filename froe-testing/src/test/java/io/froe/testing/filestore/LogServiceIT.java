@@ -215,12 +215,20 @@ class LogServiceIT {
           return segment.get().getPipelineNodes().size() == 4;
         });
     String firstEndpoint = segment.get().getPipelineNodes().iterator().next();
-    hdfs.killNodes(
-        nodes.stream().filter(node -> node.getEndpoint().equals(firstEndpoint)).toList());
+    Node firstNode =
+        nodes.stream()
+            .filter(node -> node.getEndpoint().equals(firstEndpoint))
+            .findAny()
+            .orElseThrow();
+    Path stallFile = Files.createFile(StalledDiskPlugin.getMarkerFile(firstNode));
 
-    segment.get().write(Chunks.addChecksums(new byte[512], 0), 0, 512);
-    segment.get().sync();
-    segment.get().abort();
+    try {
+      segment.get().write(Chunks.addChecksums(new byte[512], 0), 0, 512);
+      segment.get().sync();
+    } finally {
+      segment.get().abort();
+      Files.delete(stallFile);
+    }
 
     assertThat(hdfs.store.listLogReplicas("/segment"))
         .hasSize(3)
