@@ -10,6 +10,6 @@
 
 An earlier attempt did so only for expired entries, and two of three retries of 80,000 entries still had failures. Covering every backoff still left 6,433 failures in one of three, for rows that were reserved, presumably by the comparisons of the expired attempt. Those entries now keep their admission too.
 
-**Test.** `LargeBatchTest.acceptsLoneRetryWhoseAttemptsExpire`, which failed before.
+**Test.** `LargeBatchTest.acceptsLoneRetryWhoseAttemptsExpire`, which failed before. On real processes with four cores, nine of nine retries of 80,000 entries then succeeded, in 1.6 to 3.6 s. No test covers the reserved rows.
 
 **Cost.** Reasoned: such retries can fill the part of the hold buffer for deferred writes. Small calls have a reserve beside it.
