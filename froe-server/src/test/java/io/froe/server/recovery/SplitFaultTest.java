@@ -15,6 +15,7 @@ import io.froe.simulation.Breakpoint;
 import io.froe.simulation.FileOperation;
 import io.froe.simulation.NetworkFault;
 import io.froe.simulation.SimulatedProcess;
+import io.froe.storage.cell.EntryType;
 import io.froe.storage.range.Range;
 import java.io.IOException;
 import java.time.Duration;
@@ -154,6 +155,21 @@ class SplitFaultTest extends RecoveryTestBase {
         .extracting(Range::getState)
         .containsOnly(RangeState.SERVING);
     assertRecovered();
+  }
+
+  /** The reader of the log and the decoder each reserve memory for such an edit. */
+  @Test
+  void replaysALargeEditWithoutScratchSpace() throws IOException {
+    startCluster(SCRATCH_ONLY);
+    cluster.servers.forEach(server -> server.scratchStore.setFull(true));
+    String value = "x".repeat(3 << 20);
+    expectedRowsByRange.get(2L).put("large", value);
+    log.writeEdit(2, "large", EntryType.PUT, value, null);
+
+    startRecovery();
+
+    assertRecovered();
+    assertThat(simulation.getProbeCount("split.streamed")).isPositive();
   }
 
   @ParameterizedTest

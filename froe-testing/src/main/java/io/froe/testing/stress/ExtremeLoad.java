@@ -12,6 +12,7 @@ import io.froe.runtime.Settings;
 import io.froe.runtime.memory.MemoryPlan;
 import io.froe.runtime.process.DaemonThreads;
 import io.grpc.Channel;
+import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
@@ -80,8 +81,9 @@ public record ExtremeLoad(
   private Map<String, Integer> runClients() {
     StressTable table =
         new StressTable(FroeClient.create(endpoints).withTimeout(ExtremeClient.TIMEOUT), tableName);
-    List<Channel> channels = openChannels(/* windowBytes= */ 8 << 20);
-    List<Channel> smallWindowChannels = openChannels(/* windowBytes= */ 16 << 10);
+    List<Channel> channels = List.copyOf(openChannels(endpoints, /* windowBytes= */ 8 << 20));
+    List<Channel> smallWindowChannels =
+        List.copyOf(openChannels(endpoints, /* windowBytes= */ 16 << 10));
     MemoryPlan plan =
         MemoryPlan.createFrom(
             Settings.DEFAULTS.withValue(RuntimeSettings.SERVER_MEMORY, serverMemoryBytes + "B"));
@@ -116,7 +118,7 @@ public record ExtremeLoad(
   }
 
   /** A permanent refusal must name its limit. */
-  private static String describeFailure(Status.Code code, Exception failure) {
+  static String describeFailure(Status.Code code, Exception failure) {
     String message = String.valueOf(failure.getMessage());
     boolean isDocumented =
         switch (code) {
@@ -129,9 +131,9 @@ public record ExtremeLoad(
     return isDocumented ? code.name() : "WRONG " + failure;
   }
 
-  private List<Channel> openChannels(int windowBytes) {
+  static List<ManagedChannel> openChannels(List<String> endpoints, int windowBytes) {
     return endpoints.stream()
-        .<Channel>map(
+        .map(
             endpoint ->
                 NettyChannelBuilder.forTarget("dns:///" + endpoint)
                     .usePlaintext()
