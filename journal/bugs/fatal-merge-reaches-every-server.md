@@ -10,6 +10,6 @@
 
 **Test.** `QueryRetryTest.serversRefuseAQueryThatEndedTwoOfThem`.
 
-**Cost.** Reasoned: one round trip to the coordinator for each such query. `WorkReportResponse` has a new field, and the previous release ignores the reports.
+**Cost.** Reasoned: one round trip to the coordinator for each such query. `WorkReportResponse` has a new field, which is set only after finalization. Until then no merge is isolated.
 
 **Limits.** The record is in the coordinator's memory, so a takeover allows two more deaths. A retry that arrives before the second server is fenced still runs. A query that ends its server below both amounts is not tracked, and neither is an unconditional write or a collector's request.

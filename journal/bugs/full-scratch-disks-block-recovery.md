@@ -10,4 +10,4 @@
 
 **Test.** `SplitFaultTest.recoversWhileEveryScratchDiskIsFull`.
 
-**Cost.** Reasoned: each owner reads such a span whole, and streams one span at a time. `FailedAttempt` and `TaskOutput` each have a new field. A coordinator of the previous release ignores it, and an owner of that release sees a failed fetch.
+**Cost.** Reasoned: each owner reads such a span whole, and streams one span at a time. `FailedAttempt` and `TaskOutput` each have a new field. Workers set them only after finalization, so until then such a recovery still waits for space.

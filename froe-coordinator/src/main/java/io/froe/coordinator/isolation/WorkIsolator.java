@@ -103,7 +103,7 @@ public final class WorkIsolator implements CatalogListener {
   }
 
   public List<WorkFailure> getMergeFailures() {
-    return List.copyOf(mergeFailures);
+    return environment.getClusterVersion().isFinalized() ? List.copyOf(mergeFailures) : List.of();
   }
 
   /**

@@ -264,7 +264,7 @@ public final class SplitWorker {
       environment.reachProbe("split.attempt-failed");
       FailedAttempt.Builder failure =
           FailedAttempt.newBuilder().setSpan(task.getSpan()).setError(error);
-      if (e instanceof ScratchWriteException) {
+      if (e instanceof ScratchWriteException && environment.getClusterVersion().isFinalized()) {
         failure.setFallbackOutput(
             describeOutput(environment.nextRandomLong(), task).setNeedsLocalSplit(true));
       }
