@@ -174,7 +174,7 @@ public final class HdfsDaemons {
       ReportingJournalManager.installListener(configuration, note);
       CommitBarrier barrier =
           new CommitBarrier(
-              new CommitRecord(directory, directories),
+              new CommitRecord(directory, directories::readClusterId),
               journalNodes.size(),
               Executors.newSingleThreadExecutor(
                   new ThreadFactoryBuilder()
@@ -184,7 +184,13 @@ public final class HdfsDaemons {
               CommitBarrier.STORE_TIMEOUT);
       ReportingJournalManager.installBarrier(barrier);
       WriterReporter reporter =
-          new WriterReporter(note, barrier, directories, index, nameNodes.size(), journalClients);
+          new WriterReporter(
+              note,
+              barrier,
+              directories::findCheckpointTransactionId,
+              index,
+              nameNodes.size(),
+              journalClients);
       reporter.startReporting();
       reporter.awaitCompleteJournal();
       while (!directories.isFormatted()) {

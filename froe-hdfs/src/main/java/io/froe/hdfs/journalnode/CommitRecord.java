@@ -6,7 +6,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.froe.hdfs.namenode.NameDirectories;
 import io.froe.protocol.JournalSegment;
 import io.froe.protocol.JournalState;
 import io.froe.protocol.StoredCommit;
@@ -19,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.apache.hadoop.io.IOUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,16 +34,19 @@ public final class CommitRecord {
   private static final String FILE_NAME = "froe-last-commit-1";
 
   private final Path directory;
-  private final NameDirectories namespace;
+  private final Supplier<String> clusterIdReader;
   private final Object fileLock = new Object();
   private JournalSegment lastCommit = JournalSegment.getDefaultInstance();
   private JournalSegment storedCommit = JournalSegment.getDefaultInstance();
   private volatile String clusterId = "";
 
-  /** Ignores a stored record that is damaged, or of another cluster than {@code namespace}. */
-  public CommitRecord(Path nodeDirectory, NameDirectories namespace) throws IOException {
+  /**
+   * Ignores a stored record that is damaged, or of another cluster than {@code clusterIdReader}
+   * names.
+   */
+  public CommitRecord(Path nodeDirectory, Supplier<String> clusterIdReader) throws IOException {
     directory = nodeDirectory;
-    this.namespace = namespace;
+    this.clusterIdReader = clusterIdReader;
     if (Files.exists(getFile())) {
       Optional<StoredCommit> stored = decodeRecord(Files.readAllBytes(getFile()));
       if (stored.isEmpty()) {
@@ -63,7 +66,7 @@ public final class CommitRecord {
   /** Returns an empty ID until the NameNode is formatted. Reads the disk until then. */
   String getClusterId() {
     if (clusterId.isEmpty()) {
-      clusterId = namespace.readClusterId();
+      clusterId = clusterIdReader.get();
     }
     return clusterId;
   }

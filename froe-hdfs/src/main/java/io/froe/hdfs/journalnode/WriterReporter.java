@@ -2,7 +2,6 @@ package io.froe.hdfs.journalnode;
 
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.froe.hdfs.namenode.NameDirectories;
 import io.froe.protocol.CommitReport;
 import io.froe.protocol.JournalSegment;
 import io.froe.protocol.JournalState;
@@ -16,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 public record WriterReporter(
     WriterNote note,
     CommitBarrier barrier,
-    NameDirectories namespace,
+    LongSupplier checkpointIdReader,
     int nameNodeIndex,
     int nameNodeCount,
     List<JournalNodeClient> journalNodes) {
@@ -154,7 +154,7 @@ public record WriterReporter(
               .setNamenodeCount(nameNodeCount)
               .setLastCommit(barrier.getRecord().getLastCommit())
               .setClusterId(barrier.getRecord().getClusterId())
-              .setCheckpointTransactionId(namespace.findCheckpointTransactionId())
+              .setCheckpointTransactionId(checkpointIdReader.getAsLong())
               .build());
     } catch (IOException e) {
       logger.debug("Cannot report to journalNode={}", node, e);

@@ -123,7 +123,8 @@ class CommitBarrierTest {
   }
 
   private CommitRecord openRecord() throws IOException {
-    return new CommitRecord(directory, new NameDirectories(List.of(directory.resolve("name"))));
+    return new CommitRecord(
+        directory, new NameDirectories(List.of(directory.resolve("name")))::readClusterId);
   }
 
   private CommitBarrier createBarrier(Duration storeTimeout) throws IOException {
