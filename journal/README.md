@@ -175,40 +175,39 @@
 
 - [An abandoned collector request could replace a later write](bugs/abandoned-collector-request.md)
 - [The numbered retry of a batch with thousands of entries for one row times out](bugs/batch-retry-times-out.md)
+- [A bulk write of Google's Java client erased a later write after `cancel(false)`](bugs/cancelled-bulk-erases-write.md)
+- [A coarse sum is absent if one finer sum overflows](bugs/chained-sum-is-absent.md)
 - [A coordinator's crash during a change holds that table or range until the takeover](bugs/change-waits-for-takeover.md)
 - [A write of the Bigtable API can appear after a read that followed its call](bugs/delayed-write-follows-read.md)
-- [Five unrelated kills during one range's recovery closed it for 5 minutes](bugs/five-kills-isolate-range.md)
-- [A cancelled write of Google's Java client can erase a later write](bugs/google-java-cancel-follows-ping.md)
-- [The numbered retry of a very large batch is partly refused as overload](bugs/large-retry-refused.md)
-- [Logs kept replacing their files while all DataNodes were slow](bugs/logs-sustain-overload.md)
-- [One call of Google's Node client can store its value as two versions](bugs/node-retry-adds-version.md)
-- [Retries of the Node client restore deleted rows if its calls share one options object](bugs/node-shared-options-restore-deleted.md)
-- [After an outage of over a minute, some deletes wait for the operator](bugs/outage-needs-accept-time.md)
-- [One call of a Google Python client can be applied twice](bugs/python-retry-applies-twice.md)
-- [After a whole restart, requests that need the time wait for most servers](bugs/restart-waits-for-clock-quorum.md)
-- [After a crash, new change readers and the first flush wait for the whole log](bugs/new-change-readers-wait-for-split.md)
-- [A new write with an unstamped API token waits for the seal](bugs/unstamped-token-waits-for-seal.md)
-- [After a reboot, DataNodes that could be clones delay all writes until the seal](bugs/possible-clones-delay-early-writes.md)
-- [Without a NameNode, a server that has used up its open log files stops writing](bugs/last-log-file-needs-namenode.md)
-- [Among too many ReadChangeStream calls, one can wait long for its turn](bugs/change-call-turns-are-unordered.md)
 - [The drain of a server with early writes waits for the seal](bugs/drain-waits-for-seal.md)
-- [On disks that are full to the last byte, no table can be deleted](bugs/full-disks-block-deletion.md)
-- [After an upgrade with one DataNode lost, the cluster waited and named no remedy](bugs/upgrade-needs-every-datanode.md)
-- [The oldest summaries of a rollup can be partial](bugs/oldest-summaries-are-partial.md)
-- [A bulk write of Google's Java client erased a later write after `cancel(false)`](bugs/cancelled-bulk-erases-write.md)
-- [Steps of all clocks of under a minute each hid cells early](bugs/clock-steps-add-up.md)
 - [After a power loss, one unreadable replica blocks the seal](bugs/failed-volume-blocks-seal.md)
-- [After a forced switch, a metrics table has samples that label matchers miss](bugs/forced-switch-hides-series.md)
-- [Empty JournalNodes copy a journal that lacks an earlier segment](bugs/journal-gap-passes-commit-check.md)
+- [Five unrelated kills during one range's recovery closed it for 5 minutes](bugs/five-kills-isolate-range.md)
+- [On disks that were full to the last byte, no table could be deleted](bugs/full-disks-block-deletion.md)
 - [Full scratch disks block a recovery](bugs/full-scratch-disks-block-recovery.md)
 - [One timestamp in nanoseconds fails a query for all rows](bugs/future-sample-fails-query.md)
+- [A cancelled write of Google's Java client can erase a later write](bugs/google-java-cancel-follows-ping.md)
+- [A coordinator in an isolated rack fences the other racks' servers](bugs/isolated-coordinator-fences-others.md)
+- [Rollups with many groups on one server fail each other](bugs/large-rollups-starve-each-other.md)
+- [Without a NameNode, a server that has used up its open log files stops writing](bugs/last-log-file-needs-namenode.md)
+- [Logs kept replacing their files while all DataNodes were slow](bugs/logs-sustain-overload.md)
+- [After a crash, new change readers and the first flush wait for the whole log](bugs/new-change-readers-wait-for-split.md)
+- [One call of Google's Node client can store its value as two versions](bugs/node-retry-adds-version.md)
+- [Retries of the Node client restore deleted rows if its calls share one options object](bugs/node-shared-options-restore-deleted.md)
+- [The oldest summaries of a rollup can be partial](bugs/oldest-summaries-are-partial.md)
+- [After an outage of over a minute, some deletes wait for the operator](bugs/outage-needs-accept-time.md)
+- [After a reboot, DataNodes that could be clones delay all writes until the seal](bugs/possible-clones-delay-early-writes.md)
+- [One call of a Google Python client can be applied twice](bugs/python-retry-applies-twice.md)
+- [The pages that a query read ahead ended the server, or failed the query](bugs/query-read-ahead-exhausts-memory.md)
+- [After a whole restart, requests that need the time wait for most servers](bugs/restart-waits-for-clock-quorum.md)
+- [A retried batch applied a row's entries in reverse](bugs/retried-batch-is-reversed.md)
 - [`rolling restart` stops the last usable coordinator](bugs/rolling-accepts-unusable-standby.md)
 - [`rolling restart` stops one of the last three writable DataNodes](bugs/rolling-counts-full-datanode.md)
 - [A flush of samples with long keys makes a range unreadable, or ends its servers](bugs/root-index-exhausts-heap.md)
-- [The interceptor held a write behind batches that change other columns](bugs/interceptor-serializes-batches.md)
-- [Rollups with many groups on one server fail each other](bugs/large-rollups-starve-each-other.md)
-- [A new segment is abandoned although it has a quorum](bugs/new-segment-with-quorum-abandoned.md)
-- [The catalog's segments lack a spare replica for 35 s after a start](bugs/segments-without-spare-replica.md)
+- [On a slow link, one client's writes deferred each other](bugs/slow-link-defers-own-writes.md)
+- [A timeout of a dependent stage dropped a page of changes or rows](bugs/stage-timeout-drops-changes.md)
+- [Two empty JournalNodes copied a lagging third, and HDFS rolled back](bugs/two-empty-journals-roll-back.md)
+- [A new write with an unstamped API token waits for the seal](bugs/unstamped-token-waits-for-seal.md)
+- [After an upgrade with one DataNode lost, the cluster waited and named no remedy](bugs/upgrade-needs-every-datanode.md)
 
 ## Fixed bugs
 
@@ -229,6 +228,7 @@
 - [A family drop or a stricter rule removed earlier writes from a backup that was being created](bugs/backup-follows-later-schema-change.md)
 - [A complete backup was empty after a restore of the catalog](bugs/backup-ready-before-mirror.md)
 - [A backup that began while all clocks were ahead restored without unexpired cells](bugs/backup-records-unconfirmed-time.md)
+- [A backup that was pending at a demotion saved other rows](bugs/backup-spans-demotion.md)
 - [Entries of one MutateRows call for one row were applied out of order](bugs/batch-entries-reordered.md)
 - [Batches that waited for a missing table had no memory limit](bugs/batches-await-missing-table.md)
 - [A finalized replica that lacked its last byte dropped an acknowledged batch](bugs/block-file-lacks-last-byte.md)
@@ -237,11 +237,13 @@
 - [A cancelled batch replaced a write that followed the cancellation](bugs/cancellation-precedes-abort.md)
 - [A cancelled bulk write replaced a later write of the same millisecond](bugs/cancelled-bulk-replaces-same-millisecond.md)
 - [A cancelled DropRowRange deleted rows after a recovery](bugs/cancelled-drop-row-range.md)
+- [The planning of abandoned queries blocked a server's other queries](bugs/cancelled-planning-continues.md)
 - [A cancelled SampleRowKeys kept its requests to the ranges](bugs/cancelled-sample-row-keys.md)
 - [Cancelled reads of `froe-client` delayed or failed later ones](bugs/cancelled-scanner-calls-stay-queued.md)
 - [Applied writes ended with CANCELLED, which means "not applied"](bugs/cancelled-write-applied.md)
 - [A cancelled write of `froe-client` can erase a later write](bugs/cancelled-write-follows-later-write.md)
 - [`LOWER` and `UPPER` held threads long after their query had ended](bugs/case-mapping-ignores-cancellation.md)
+- [Among too many ReadChangeStream calls, one can wait long for its turn](bugs/change-call-turns-are-unordered.md)
 - [ReadChangeStream calls stopped advancing when their memory budget was full](bugs/change-calls-starve-polls.md)
 - [A clock that had been ahead hid the loss of changes from their reader](bugs/change-loss-hidden-by-clock.md)
 - [A change position could follow an edit that a crash then lost](bugs/change-position-follows-unsynced-edit.md)
@@ -254,6 +256,8 @@
 - [A client that is partitioned from one server cannot use its ranges](bugs/client-partition-blocks-ranges.md)
 - [The correction of clocks that were behind deleted backups at once](bugs/clock-correction-deletes-backups.md)
 - [An offset between the sites' clocks refused a planned switch](bugs/clock-offset-refuses-switch.md)
+- [A forward jump out of a regression hid unexpired cells](bugs/clock-overshoot-hides-cells.md)
+- [Steps of all clocks of under a minute each hid cells early](bugs/clock-steps-add-up.md)
 - [The response of a cloned DataNode counted as a fence](bugs/clone-counts-as-fence.md)
 - [The clone of a DataNode's disk shared its rollback counter](bugs/cloned-datanode-disk.md)
 - [A DataNode reported intact replicas as lost after a second rollback, or as a clone](bugs/cloned-datanode-reports-loss.md)
@@ -265,8 +269,10 @@
 - [After all servers crashed, a third of them got every range](bugs/cold-start-skips-startup-wait.md)
 - [Without a cluster time, the collectors' port trusted the server's clock](bugs/collectors-use-unconfirmed-clock.md)
 - [A command could take a finalized cluster for an old one](bugs/command-precedes-cluster-version.md)
+- [A damaged or foreign commit record stopped a NameNode and the JournalNodes](bugs/commit-record-unchecked.md)
 - [A time-range delete and a compaction removed other cells from a pending backup](bugs/compacted-delete-expires-backup-cells.md)
 - [An operator's compaction blocked backups, undeletes and log repairs](bugs/compaction-blocks-backup.md)
+- [A long compaction kept flushed memtables, and ended its server](bugs/compaction-keeps-memtables.md)
 - [Concurrent exports of one backup failed](bugs/concurrent-backup-exports-fail.md)
 - [A conditional write lost its cell in a family that was re-created meanwhile](bugs/conditional-write-spans-family-change.md)
 - [One control host that accepted no new connection stopped every range](bugs/control-host-accepts-no-connections.md)
@@ -283,6 +289,7 @@
 - [A cluster whose directory was moved while it ran never served again](bugs/counter-advances-off-its-disk.md)
 - [A CSV export and import changed an aggregate whose bytes spell a number](bugs/csv-export-aggregate-text.md)
 - [A CSV export that has lost whole lines imported as complete](bugs/csv-export-lacks-row-count.md)
+- [A line that was cut inside a string took the following lines with it](bugs/cut-string-swallows-lines.md)
 - [A DataNode that moves at a restore, and is restored again, keeps the cluster waiting](bugs/datanode-moved-at-restore.md)
 - [A write that a dead server had logged was ordered before an earlier one](bugs/dead-owner-logs-late-write.md)
 - [A declaration counted an empty JournalNode as a copy of the edits](bugs/declaration-counts-empty-journalnode.md)
@@ -324,15 +331,21 @@
 - [`backup export --verify` passed a copy that could not be imported](bugs/export-verify-keeps-bad-manifest.md)
 - [One failed volume kept a DataNode with several from starting](bugs/failed-volume-stops-datanode.md)
 - [A node warned that ZooKeeper had granted `sessionTimeout=0ms`](bugs/false-session-timeout-warning.md)
+- [A query that ended its receiving server could reach every server](bugs/fatal-merge-reaches-every-server.md)
 - [A fenced server acknowledged writes after others had stopped waiting for it](bugs/fence-delay-ignores-writer.md)
 - [The opens of data files delayed the catalog after a power loss](bugs/file-opens-delay-catalog.md)
+- [After a power loss, reads waited minutes for the opens of data files](bugs/file-opens-delay-reads.md)
+- [A finalization succeeded although a server had not heard of it](bugs/finalization-misses-server.md)
 - [One truncated, finalized replica overruled two intact ones](bugs/finalized-replica-truncated.md)
 - [After a full restart, the first server got all ranges](bugs/first-server-gets-all-ranges.md)
+- [A floating-point `SUM` lost whole values](bugs/float-sum-cancels.md)
 - [A recovery's NameNode calls queued behind all flushes](bugs/flushes-delay-namenode-calls.md)
 - [A replica skipped its copy after both sites were forced](bugs/forced-draining-primary-skips-copy.md)
+- [After a forced switch, a metrics table had samples that label matchers missed](bugs/forced-switch-hides-series.md)
 - [A write whose token was forgotten was repeated until its deadline](bugs/forgotten-token-retried.md)
 - [DataNodes refused log files, and the verdict named no lack of space](bugs/full-datanodes-unreported.md)
 - [When HDFS was full, nothing could be deleted](bugs/full-store-blocks-deletions.md)
+- [SQL functions allocated their results before they reserved them](bugs/functions-allocate-before-reserving.md)
 - [One call of Google's Java, HBase or Node client counted twice, or restored a deleted value](bugs/google-retry-applies-twice.md)
 - [An HA cluster never served again after a NameNode's port had changed](bugs/ha-cluster-changed-options.md)
 - [The HBase adapter returned wrong rows for a `FuzzyRowFilter`](bugs/hbase-fuzzy-filter-matches-all.md)
@@ -359,6 +372,7 @@
 - [`import` selected the wrong delimiter for a valid file](bugs/import-wrong-delimiter.md)
 - [`import` stored timestamps with a zone name 1 to 10 hours wrong](bugs/import-zone-abbreviation.md)
 - [An owner applied a direct batch with surplus cells or too few tokens](bugs/inconsistent-direct-batch.md)
+- [The interceptor held a write behind batches that change other columns](bugs/interceptor-serializes-batches.md)
 - [The token interceptor swapped the tokens of equal entries in a retry](bugs/interceptor-swaps-tokens.md)
 - [Seven integration tests failed now and then](bugs/intermittent-integration-tests.md)
 - [No command reached the rows of a former primary whose successor was lost during the rejoin](bugs/interrupted-rejoin-locks-table.md)
@@ -366,6 +380,7 @@
 - [An invalid write got UNKNOWN if its owner died](bugs/invalid-write-reports-unknown.md)
 - [An isolated compaction stops a change stream at a drop](bugs/isolated-compaction-stops-stream.md)
 - [One ReadChangeStream call exhausted a server's heap](bugs/joined-tokens-exhaust-heap.md)
+- [Empty JournalNodes copied a journal that lacked an earlier segment](bugs/journal-gap-passes-commit-check.md)
 - [After a disk error, a JournalNode closed its ports and never exited](bugs/journalnode-hangs-after-disk-error.md)
 - [Two truncated, rebooted replicas overruled a late, intact third](bugs/k1-late-third-replica.md)
 - [`accept-loss` discarded logs on DataNodes that were only stopped](bugs/k11-accept-loss-stopped-datanodes.md)
@@ -376,11 +391,14 @@
 - [The output of a killed CSV export could import as complete](bugs/killed-csv-export-accepted.md)
 - [No replica was verified on a file system with blocks over 256 KB](bugs/large-block-size-stops-verification.md)
 - [A cell near the size limit keeps a former primary from rejoining](bugs/large-cell-blocks-rejoin.md)
+- [The numbered retry of a very large batch is partly refused as overload](bugs/large-retry-refused.md)
 - [A large row could not be read while another scan ran on its server](bugs/large-row-read-evicted.md)
+- [Deleting one series stopped a rollup for good](bugs/large-summary-row-stops-rollup.md)
 - [An unreplicated value of the maximum size kept a former primary from rejoining](bugs/largest-value-blocks-rejoin.md)
 - [After drains, one server's wrong clock became the cluster's time](bugs/last-server-sets-cluster-time.md)
 - [A dead forwarder's delayed delete erased a later write](bugs/late-attempt-erases-write.md)
 - [The first attempt of a repeated DropRowRange deleted later writes](bugs/late-drop-row-range.md)
+- [Servers that returned late stayed almost empty](bugs/late-servers-stay-empty.md)
 - [A full or hung temporary directory made a read end or block a server](bugs/late-zstd-load.md)
 - [An abandoned warm-up leaked the replay budget, and a later cold recovery never ended](bugs/leaked-replay-budget.md)
 - [ListBackups listed an older, imported backup first](bugs/list-backups-order.md)
@@ -392,8 +410,10 @@
 - [A long list of keys gave one row for each page](bugs/long-key-list-reads-one-row-per-page.md)
 - [A test of accepted losses corrupted a file without edits](bugs/loss-test-corrupted-no-edit.md)
 - [`--max-age 6M` meant six minutes](bugs/max-age-uppercase-m.md)
+- [The label API refused Prometheus's maximal time](bugs/maximal-end-is-refused.md)
 - [After a merge, a replica can change a GC rule before earlier writes](bugs/merged-ranges-misplace-rule-change.md)
 - [The deletion of old mirror files stopped assignments and table changes](bugs/mirror-cleanup-blocks-recovery.md)
+- [The closed segments of the mirror's log never regained a replica](bugs/mirror-log-not-repaired.md)
 - [Under a stalled mirror, coordinators replaced each other every 20 s](bugs/mirror-stall-replaces-coordinators.md)
 - [A change at the start of a mirror stall closed its table or range until the stall ended](bugs/mirror-stall-suspends-table.md)
 - [A clone reported an intact replica as lost, after its source was killed during a move](bugs/move-published-late.md)
@@ -409,6 +429,7 @@
 - [A GC rule with nested unknown fields kept every server from joining](bugs/nested-gc-rule.md)
 - [One deeply nested entry failed other clients' writes](bugs/nested-value-fails-batch.md)
 - [The catalog's mirror and backup manifests had new fields under the old version](bugs/new-fields-in-old-format.md)
+- [A new segment was abandoned although it had a quorum](bugs/new-segment-with-quorum-abandoned.md)
 - [A new coordinator reported `healthy` beside unavailable ranges](bugs/new-term-reports-healthy.md)
 - [`delete --all | tee log` did not ask](bugs/no-prompt-with-redirected-output.md)
 - [A binary key that a filter removed broke a scan of Google's Node client](bugs/node-scan-after-binary-key.md)
@@ -418,7 +439,9 @@
 - [A single NameNode started on an old disk](bugs/old-namenode-disk.md)
 - [After ZooKeeper had restarted from older disks, a hung NameNode was not replaced](bugs/old-zookeeper-disk.md)
 - [One stock DataNode made every restarted coordinator exit](bugs/one-stock-datanode.md)
+- [One OTLP request of 61 KB ended a server](bugs/otlp-attribute-exhausts-heap.md)
 - [OTLP data points that differed only in `job` replaced each other](bugs/otlp-attribute-merges-series.md)
+- [Two OTLP points became one series](bugs/otlp-renamed-labels-merge.md)
 - [A NameNode outage postponed the next count of replicas](bugs/outage-postpones-replica-scan.md)
 - [An outdated catalog started, and deleted the files of a table that it lacked](bugs/outdated-catalog-starts.md)
 - [A restore from an outdated copy could lose flushed writes, and report no loss](bugs/outdated-copy-hides-loss.md)
@@ -442,7 +465,6 @@
 - [Clients repeated a query that could not succeed](bugs/query-failure-repeats.md)
 - [`query` refused SQL that starts with a comment](bugs/query-leading-comment.md)
 - [`query` sent stored control sequences to the terminal](bugs/query-prints-control-characters.md)
-- [The pages that a query read ahead ended the server, or failed the query](bugs/query-read-ahead-exhausts-memory.md)
 - [A query that was resumed twice counted rows twice](bugs/query-resumed-twice-repeats-rows.md)
 - [froe-client retried a query without end, and on every server](bugs/query-retries-without-limit.md)
 - [A `QueryScanner` skipped rows after `orTimeout`](bugs/query-skips-rows-after-timeout.md)
@@ -475,7 +497,9 @@
 - [A repeated `catalog restore` reported no loss where the first had](bugs/repeated-restore-reports-no-loss.md)
 - [A warm replay waited for the NameNode and for other servers](bugs/replay-waits-for-namenode.md)
 - [A replay loaded every expired token of the backlog, and the new owner ran out of memory](bugs/replayed-expired-tokens.md)
+- [Dropping all rows of a metrics replica gave UNKNOWN](bugs/replica-drop-is-unknown.md)
 - [A lagging replica dropped a family before earlier writes](bugs/replica-drops-family-early.md)
+- [One exception ended a DataNode's verification of replicas](bugs/replica-scanner-ends.md)
 - [The internal call ReportNode was open to the admin role](bugs/report-node-role.md)
 - [With a gigabyte free on each disk, no table could be deleted](bugs/reservations-block-deletes.md)
 - [`catalog restore` did not keep the unreadable log of a dead server](bugs/restore-drops-sealed-log.md)
@@ -486,10 +510,10 @@
 - [`catalog restore` reported `keeps_all_edits: true` although files had no replica](bugs/restore-report-omits-unreadable-files.md)
 - [After a coordinator outage, a restore returned overwritten values](bugs/restore-returns-overwritten-value.md)
 - [A restore trusted a superseded state in the mirror's log](bugs/restore-trusts-superseded-log-state.md)
+- [After `namenode.accept-old-disk`, some segment replicas were never deleted](bugs/restored-namenode-reuses-inode-ids.md)
 - [Evaluators kept their arguments, and one aggregate ended every server](bugs/retained-arguments-exhaust-heap.md)
 - [Retired servers still counted in the clock quorum](bugs/retired-servers-block-cluster-time.md)
 - [The simulation counted a retried batch as unanswered](bugs/retried-batch-counted-as-unanswered.md)
-- [A retried batch applied a row's entries in reverse](bugs/retried-batch-is-reversed.md)
 - [A flush committed a data file that did not exist](bugs/retried-create-reuses-inode.md)
 - [One write was applied to a table and to its successor](bugs/retry-into-recreated-table.md)
 - [A numbered retry restored a collected version after its GC rule was relaxed](bugs/retry-restores-collected-version.md)
@@ -507,6 +531,7 @@
 - [`rollup status --wait` used the caller's clock](bugs/rollup-wait-uses-client-clock.md)
 - [The root indexes and key samples of files with long keys had no limit](bugs/root-indexes-exceed-heap.md)
 - [Valid tables together exceeded the size of the routes message](bugs/route-limit.md)
+- [After a power loss, all servers loaded their routes from the coordinator](bugs/route-pages-saturate-coordinator.md)
 - [A row sample selected too few costly rows](bugs/row-sample-drawn-twice.md)
 - [Reads of a family with many changes of its max-age rule stayed on the network threads](bugs/rule-history-steps-uncounted.md)
 - [Concurrent SampleRowKeys calls exhausted a server's heap](bugs/sample-row-keys-exhausts-heap.md)
@@ -518,20 +543,24 @@
 - [A scanner that was called again after a failure skipped rows](bugs/scanner-retry-skips-rows.md)
 - [A seal reported corruption although the fourth replica was intact](bugs/seal-ignores-fourth-replica.md)
 - [A sealer listed a log on a replaced NameNode, and sealed it short](bugs/seal-lists-replaced-namenode.md)
+- [A waiting seal kept its thread after its term](bugs/seal-outlives-term.md)
 - [A seal makes NameNode calls for each closed file](bugs/seal-waits-for-closed-files.md)
 - [A second DataNode process in the same directory removed the running one's open replicas](bugs/second-datanode-process.md)
 - [The second ping made writes of distant clients fail](bugs/second-ping-fails-distant-writes.md)
 - [A second `catalog restore` from one copy reused terms and IDs](bugs/second-restore-reuses-ids.md)
 - [A slow server was never evicted while another served a long probation](bugs/second-slow-server.md)
+- [The copy of a closed segment recreated a trimmed file, or ran without need](bugs/segment-copy-outlives-need.md)
 - [DataNodes deleted needed segments on the answer of a single NameNode](bugs/segment-deleted-without-durable-deletion.md)
+- [The catalog's segments lacked a spare replica for 35 s after a start](bugs/segments-without-spare-replica.md)
 - [A server that received no large packet of the coordinator did not open its new ranges](bugs/server-receives-no-assignments.md)
 - [A server with another `store.root` acknowledged writes that could not be recovered](bugs/server-with-wrong-root.md)
+- [Servers left the active coordinator for a dead one](bugs/servers-abandon-successor.md)
 - [A delay of 250 ms counts as a leader's silence](bugs/short-delay-counts-as-silence.md)
-- [On a slow link, one client's writes deferred each other](bugs/slow-link-defers-own-writes.md)
 - [A delete on a slow link was applied after its timeout](bugs/slow-link-late-delete.md)
 - [A query never resumed with a round trip of over 1 s](bugs/slow-link-query-never-resumes.md)
 - [A slow link between the control hosts caused failovers without end](bugs/slow-link-repeats-failovers.md)
 - [A log abandoned new files because the NameNode was slow](bugs/slow-namenode-fences-server.md)
+- [A slow NameNode stopped the catalog, and its coordinator yielded](bugs/slow-namenode-stops-catalog.md)
 - [One of two servers kept its ranges behind a link with a delay of 870 ms](bugs/slow-server-of-two-stays.md)
 - [A row that took over 10 s to send was never written](bugs/slow-write-never-applied.md)
 - [A backup lacked unexpired cells after a clock jump of under a minute](bugs/small-clock-jump-expires-backup-cells.md)
@@ -539,9 +568,9 @@
 - [Early writes waited for up to 10 s after a spill had freed their memory](bugs/spill-wakes-no-write.md)
 - [The files that a replay had spilled stopped all writes of the new owner](bugs/spilled-files-stop-writes.md)
 - [`SPLIT` of `BYTES` ended a server](bugs/split-bytes-exhausts-heap.md)
+- [Some literals and functions differed from GoogleSQL](bugs/sql-functions-differ-from-reference.md)
 - [SQL on a metrics table returned the rows of its index](bugs/sql-returns-index-rows.md)
 - [An applied conditional write ended with INVALID_ARGUMENT](bugs/stack-overflow-hides-applied-write.md)
-- [A timeout of a dependent stage dropped a page of changes or rows](bugs/stage-timeout-drops-changes.md)
 - [An earlier, repaired outage made a coordinator block all recoveries for minutes](bugs/stale-yield-count.md)
 - [A coordinator that could create no file kept the election](bugs/stalled-coordinator-keeps-election.md)
 - [A stalled disk under a NameNode on a host of its own stopped HDFS](bugs/stalled-local-edit-log.md)
@@ -569,7 +598,6 @@
 - [A CSV export that was truncated after a space or a quote imported with an altered value](bugs/truncated-csv-export-unrecognized.md)
 - [A truncated, finalized replica gave an open file its length](bugs/truncated-replica-visible-length.md)
 - [A standby's sort dropped acknowledged cells, and one crash then lost them](bugs/truncated-standby-run.md)
-- [Two empty JournalNodes copied a lagging third, and HDFS rolled back](bugs/two-empty-journals-roll-back.md)
 - [Two disks that rolled back by less than one counter interval shortened a log](bugs/two-recent-disk-images.md)
 - [An applied table change ended with UNAVAILABLE, and tools repeated it](bugs/unavailable-change-applied.md)
 - [After a restart, an unchecked clock assigned timestamps](bugs/unchecked-server-timestamp.md)
@@ -593,6 +621,7 @@
 - [Cluster version 5 had two meanings](bugs/version-5-had-two-meanings.md)
 - [Conditional writes that waited for a flush made a server refuse reads](bugs/waiting-writes-refuse-reads.md)
 - [The recovery warm-up exhausted the heap after plain writes of rows with long keys](bugs/warm-up-heap-exhaustion.md)
+- [A write got its error well before its deadline](bugs/write-fails-before-deadline.md)
 - [A write that `FroeClient.close` had failed could erase a later write](bugs/write-follows-client-close.md)
 - [A write of one of Google's clients can follow its own retry by less than a second](bugs/write-follows-closed-connection.md)
 - [Writes were lost after a NameNode had accepted an old disk](bugs/writers-outlive-namenode-restore.md)
