@@ -4,6 +4,7 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
+import io.froe.protocol.NodeHealth.Cause;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -47,15 +48,25 @@ final class BusyNodes {
   /** For about this long, the other servers split a lost one's log and feed new standbys. */
   private static final long RECOVERY_NANOS = Duration.ofSeconds(30).toNanos();
 
+  /** A mass recovery has this many logs, and more than one for this many live servers. */
+  private static final int MIN_MASS_RECOVERY_COUNT = 3;
+
+  private static final int SERVERS_PER_MASS_RECOVERY = 10;
+
+  /** The timeout of a ping. In a mass recovery, one more recovery takes longer than this. */
+  private static final double MAX_OVERLOADED_LATENCY_MILLIS = 2000;
+
   private final Collection<ObservedServer> servers;
   private final Map<NodeId, String> hostsByDataNode;
   private final Set<NodeId> busyNodes = new HashSet<>();
   private final Set<NodeId> transientNodes = new HashSet<>();
+  private final Set<NodeId> overloadedServers = new HashSet<>();
 
   /** Each round without an excuse cancels one with it. */
   private final Map<NodeId, Integer> excusedRoundCounts = new HashMap<>();
 
   private long recoveryEndNanos;
+  private long openRecoveryCount;
 
   /** Both collections are live views. */
   BusyNodes(Collection<ObservedServer> servers, Map<NodeId, String> hostsByDataNode, long now) {
@@ -80,10 +91,15 @@ final class BusyNodes {
     recoveryEndNanos = now + RECOVERY_NANOS;
   }
 
+  void setOpenRecoveryCount(long count) {
+    openRecoveryCount = count;
+  }
+
   /** Evaluates the servers' latest evidence. Precedes the other calls of a round. */
   void findBusyNodes(long now) {
     busyNodes.clear();
     transientNodes.clear();
+    overloadedServers.clear();
     ListMultimap<String, ObservedServer> serversByHost =
         Multimaps.index(servers, server -> server.host);
     Map<String, Double> saturationsByHost =
@@ -111,8 +127,21 @@ final class BusyNodes {
     return busyNodes.contains(node);
   }
 
+  /**
+   * Returns whether a mass recovery saturates the server's host. That delays its timer and its
+   * connection attempts too, which then show neither a pause nor a slow network.
+   */
+  boolean isOverloaded(NodeId server) {
+    return overloadedServers.contains(server);
+  }
+
+  boolean allowsOverloadedLatency(NodeId server, double millis) {
+    return isOverloaded(server) && millis <= MAX_OVERLOADED_LATENCY_MILLIS;
+  }
+
   boolean explainsFinding(NodeId node, Finding finding) {
-    return finding.mayResultFromLoad() && isBusy(node);
+    return (finding.mayResultFromLoad() && isBusy(node))
+        || (finding.cause() == Cause.SLOW_SYNCS && isOverloaded(node));
   }
 
   /** Ends the round, and removes the {@code findings} that load explains. */
@@ -135,8 +164,12 @@ final class BusyNodes {
       double saturation,
       double medianSaturation,
       long now) {
+    boolean isMassRecovery =
+        openRecoveryCount >= MIN_MASS_RECOVERY_COUNT
+            && openRecoveryCount * SERVERS_PER_MASS_RECOVERY > servers.size();
     boolean isTransient =
-        now - recoveryEndNanos < 0
+        isMassRecovery
+            || now - recoveryEndNanos < 0
             || hostServers.stream().anyMatch(server -> isWarmingUp(server, now));
     double serverShare =
         hostServers.stream().mapToDouble(server -> server.processors.getProcessShare()).sum();
@@ -149,7 +182,10 @@ final class BusyNodes {
     for (ObservedServer server : hostServers) {
       // Cold code and a replay fill single threads before they fill the host.
       boolean hasLoad = isSaturated || server.processors.getProcessShare() >= MIN_SERVER_SHARE;
-      if ((exceedsPeers || (isTransient && hasLoad))
+      if (isMassRecovery && isSaturated) {
+        overloadedServers.add(server.id);
+        nodes.add(server.id);
+      } else if ((exceedsPeers || (isTransient && hasLoad))
           && server.processors.getPauseShare() < MAX_PAUSE_SHARE) {
         nodes.add(server.id);
       }

@@ -58,6 +58,11 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
 
   private static final long PREPARATION_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
 
+  /** An older recovery is blocked, and causes no load. */
+  private static final long MAX_RECOVERY_AGE_MICROS = Duration.ofMinutes(5).toNanos() / 1000;
+
+  private static final long MAX_FIRST_ROUND_NANOS = Duration.ofSeconds(3).toNanos();
+
   /** What the monitor needs from the coordinator process. */
   public record Context(
       Environment environment,
@@ -81,6 +86,7 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
   private final HealthView view;
   private final SharedStalls sharedStalls;
   private final ExitDetector exitDetector;
+  private final long activationNanos;
   private final Timer hostSilences;
   private final Timer processSilences;
   private final DistributionSummary badRoundCounts;
@@ -92,6 +98,7 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
   private List<NodeHealth> publishedStatuses = List.of();
   private Set<Long> evictedIncarnations = Set.of();
   private boolean isWritingTrialFile;
+  private boolean isSyncingCatalog;
   private long nextPreparationNanos;
 
   public HealthMonitor(
@@ -113,16 +120,14 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
     this.loads = loads;
     environment = context.environment;
     catalog = log.getCatalog();
-    nextPreparationNanos = environment.getMonotonicNanos();
+    activationNanos = environment.getMonotonicNanos();
+    nextPreparationNanos = activationNanos;
     view =
         new HealthView(
             context.settings,
             incarnation -> !catalog.getServer(incarnation).getRangeIds().isEmpty(),
             environment.getMonotonicNanos());
-    sharedStalls =
-        new SharedStalls(
-            context.settings.get(LivenessSettings.UNRESPONSIVE_TIMEOUT),
-            environment.getMonotonicNanos());
+    sharedStalls = new SharedStalls(context.settings.get(LivenessSettings.UNRESPONSIVE_TIMEOUT));
     MeterRegistry registry = environment.getMeterRegistry();
     hostSilences = registry.timer("froe.health.silence", "of", "host");
     processSilences = registry.timer("froe.health.silence", "of", "process");
@@ -285,8 +290,31 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
       nextPreparationNanos = nowNanos + PREPARATION_INTERVAL_NANOS;
       environment.reachProbe("health.recovery-prepared");
       log.startEmptySync();
+      startCatalogSync();
       context.storeExecutor.execute(context.fileStore::probeStorageNodes);
     }
+  }
+
+  private void startCatalogSync() {
+    if (isSyncingCatalog) {
+      return;
+    }
+    isSyncingCatalog = true;
+    long startNanos = environment.getMonotonicNanos();
+    log.appendBarrier();
+    log.runWhenDurable(
+        () -> {
+          isSyncingCatalog = false;
+          view.recordCatalogSync(startNanos, environment.getMonotonicNanos());
+        });
+  }
+
+  private long countOpenRecoveries() {
+    long minFenceMicros = environment.getWallMicros() - MAX_RECOVERY_AGE_MICROS;
+    return catalog.getServers().stream()
+        .filter(server -> !server.isLive() && !server.isRetired())
+        .filter(server -> server.getFencing().getTimeMicros() >= minFenceMicros)
+        .count();
   }
 
   private void handleExit(long incarnation) {
@@ -294,13 +322,32 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
     executeVerdicts();
   }
 
+  /**
+   * Returns whether the term has just begun with ranges that lack a connected owner. The first
+   * round runs cold code on all evidence of the takeover, and would delay their recovery.
+   */
+  private boolean isRecoveringAfterTakeover() {
+    return environment.getMonotonicNanos() - activationNanos < MAX_FIRST_ROUND_NANOS
+        && (!catalog.getUnassignedRangeIds().isEmpty()
+            || catalog.getServers().stream()
+                .anyMatch(
+                    server ->
+                        !server.getRangeIds().isEmpty()
+                            && sessions.findSession(server.getIncarnation()) == null));
+  }
+
   private void checkServers() {
+    view.setRoundExtended(isRecoveringAfterTakeover());
     boolean hasRoundEnded =
         view.advanceTime(
             context.lockView.get(),
             context.isElected.getAsBoolean(),
             environment.getMonotonicNanos());
+    if (view.needsCatalogSync()) {
+      startCatalogSync();
+    }
     if (hasRoundEnded) {
+      view.setOpenRecoveryCount(countOpenRecoveries());
       badRoundCounts.record(view.getMaxBadRoundCount());
       sharedStalls.addSample(view.computeMedianStallMillis(), environment.getMonotonicNanos());
       startTrialFile();

@@ -79,6 +79,7 @@ final class HealthView {
   private boolean hasTrialSucceeded;
 
   private long roundStartNanos;
+  private boolean isRoundExtended;
   private boolean needsTrialFile;
   private boolean hasLastTrialFailed;
 
@@ -154,6 +155,21 @@ final class HealthView {
     hasLastTrialFailed = !isSynced;
   }
 
+  /** Records a sync of the catalog that has ended at {@code now}. */
+  void recordCatalogSync(long startNanos, long now) {
+    silenceRules.recordCatalogSync(startNanos, now);
+  }
+
+  /** Returns whether a verdict waits for {@link #recordCatalogSync}. */
+  boolean needsCatalogSync() {
+    return silenceRules.needsCatalogSync();
+  }
+
+  /** Sets the number of recently fenced servers whose logs are still needed. */
+  void setOpenRecoveryCount(long count) {
+    busyNodes.setOpenRecoveryCount(count);
+  }
+
   /** Returns whether the report has restored a verdict of an earlier term. */
   @CanIgnoreReturnValue
   boolean recordReport(HealthReport report, long now) {
@@ -196,10 +212,15 @@ final class HealthView {
     return hasRestoredVerdict;
   }
 
+  /** While set, the current round does not end. Silence is still judged. */
+  void setRoundExtended(boolean isRoundExtended) {
+    this.isRoundExtended = isRoundExtended;
+  }
+
   /** Applies the timeouts, and returns whether a round has ended. */
   boolean advanceTime(LockView locks, boolean isElected, long now) {
     silenceRules.findSilentServers(locks, isElected, now).forEach(this::fenceServer);
-    boolean isRoundOver = now - roundStartNanos >= ROUND_DURATION.toNanos();
+    boolean isRoundOver = !isRoundExtended && now - roundStartNanos >= ROUND_DURATION.toNanos();
     if (isRoundOver) {
       evaluateRound(now);
       links = new LinkAnalysis();

@@ -175,7 +175,10 @@ final class LinkAnalysis {
   Map<NodeId, Finding> findFaultyServers(
       LoadRatios loads, BusyNodes busyNodes, Predicate<NodeId> isEvicted) {
     Predicate<NodeId> answersLate =
-        server -> busyNodes.isBusy(server) && getConnects(server).areFailuresLate();
+        server ->
+            busyNodes.isOverloaded(server)
+                ? getConnects(server).lateCount > 0
+                : busyNodes.isBusy(server) && getConnects(server).areFailuresLate();
     failedConnects
         .keySet()
         .removeIf(link -> answersLate.test(link.source) || answersLate.test(link.destination));
@@ -191,6 +194,7 @@ final class LinkAnalysis {
               .withLoadAsPossibleCause(outlier.value <= BusyNodes.MAX_LOSS_PERCENT);
       // Otherwise its pings decide, whose limit follows the load.
       if (!getConnects(outlier.server).areFailuresLate()
+          && !answersLate.test(outlier.server)
           && !busyNodes.explainsFinding(outlier.server, finding)) {
         findings.put(outlier.server, finding);
       }
@@ -208,7 +212,8 @@ final class LinkAnalysis {
                   outlier.value,
                   outlier.peerValue)
               .withLoadAsPossibleCause(
-                  hasFastNetwork && BusyNodes.allowsLatency(outlier.value, outlier.peerValue)));
+                  (hasFastNetwork && BusyNodes.allowsLatency(outlier.value, outlier.peerValue))
+                      || busyNodes.allowsOverloadedLatency(outlier.server, outlier.value)));
     }
     return findings;
   }

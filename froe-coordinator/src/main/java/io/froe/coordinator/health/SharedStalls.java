@@ -3,6 +3,8 @@ package io.froe.coordinator.health;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
 
 /**
  * Tells a stall of the coordinator from one of the file store, under which a successor would wait
@@ -14,28 +16,27 @@ final class SharedStalls {
   /** A new file takes about ten successive calls, and a sample sees half of one call. */
   private static final int STALL_FACTOR = 40;
 
-  private final Duration timeout;
-  private long lastSharedNanos;
-  // The longest median since the last `timeout` without a shared stall.
-  private long maxMedianMillis;
+  private record Sample(long medianMillis, long timeNanos) {}
 
-  SharedStalls(Duration timeout, long now) {
+  private final Duration timeout;
+  // The shared stalls of the last `timeout`.
+  private final Queue<Sample> samples = new ArrayDeque<>();
+
+  SharedStalls(Duration timeout) {
     this.timeout = timeout;
-    lastSharedNanos = now;
   }
 
   /** Adds the median time for which the servers have now waited for the file store. */
   void addSample(long medianMillis, long now) {
+    samples.removeIf(sample -> now - sample.timeNanos >= timeout.toNanos());
     if (medianMillis >= MIN_SHARED_STALL_MILLIS) {
-      lastSharedNanos = now;
-      maxMedianMillis = Math.max(maxMedianMillis, medianMillis);
-    } else if (now - lastSharedNanos >= timeout.toNanos()) {
-      maxMedianMillis = 0;
+      samples.add(new Sample(medianMillis, now));
     }
   }
 
   /** Returns the part of {@code stall} that the servers' recent stalls do not explain. */
   Duration subtractSharedPart(Duration stall) {
+    long maxMedianMillis = samples.stream().mapToLong(Sample::medianMillis).max().orElse(0);
     return stall.minusNanos(
         Math.min(stall.toNanos(), MILLISECONDS.toNanos(STALL_FACTOR * maxMedianMillis)));
   }

@@ -30,6 +30,9 @@ final class SilenceRules {
   /** The longest pause among starved processes is many times the typical one. */
   private static final int PEER_LATENESS_FACTOR = 10;
 
+  /** By then, a witness has probed a link again that the sync has found restored. */
+  private static final long MIN_SILENCE_AFTER_SYNC_NANOS = MILLISECONDS.toNanos(400);
+
   private final Collection<ObservedServer> servers;
   private final long heartbeatNanos;
   private final long unresponsiveNanos;
@@ -40,6 +43,11 @@ final class SilenceRules {
   private long observingSinceNanos;
   private long lastCheckNanos;
   private long majoritySilentNanos;
+
+  // The latest sync of the catalog. Each term begins with one.
+  private long syncStartNanos;
+  private long syncEndNanos;
+  private boolean needsCatalogSync;
 
   /** {@code servers} is a live view. */
   SilenceRules(Settings settings, Collection<ObservedServer> servers, long now) {
@@ -54,6 +62,18 @@ final class SilenceRules {
     observingSinceNanos = now;
     lastCheckNanos = now;
     majoritySilentNanos = now;
+    syncStartNanos = now;
+    syncEndNanos = now;
+  }
+
+  /** Returns whether a verdict of the last check waits for {@link #recordCatalogSync}. */
+  boolean needsCatalogSync() {
+    return needsCatalogSync;
+  }
+
+  void recordCatalogSync(long startNanos, long now) {
+    syncStartNanos = startNanos;
+    syncEndNanos = now;
   }
 
   void recordHeartbeat(ObservedServer server, long now) {
@@ -115,6 +135,7 @@ final class SilenceRules {
       observingSinceNanos = now;
     }
     lastCheckNanos = now;
+    needsCatalogSync = false;
     // After a common cause has ended, each server gets the whole timeout again.
     boolean isMajoritySilent =
         isMajority(server -> measureSilence(server, now) >= lockSilenceNanos);
@@ -180,6 +201,8 @@ final class SilenceRules {
       return List.of();
     }
     List<ObservedServer> agreeing = new ArrayList<>();
+    boolean precedesSync = false;
+    boolean outlastsSync = false;
     for (WitnessReport report : server.reportsByWitness.values()) {
       long silenceNanos = MILLISECONDS.toNanos(silenceMillis.applyAsLong(report.evidence()));
       long ageNanos = now - report.receivedNanos();
@@ -188,16 +211,34 @@ final class SilenceRules {
       }
       if (silenceNanos >= timeoutNanos && ageNanos < 2 * heartbeatNanos) {
         agreeing.add(report.witness());
+        if (syncStartNanos - report.receivedNanos() + silenceNanos >= 0) {
+          precedesSync = true;
+          outlastsSync |= report.receivedNanos() - syncEndNanos >= MIN_SILENCE_AFTER_SYNC_NANOS;
+        }
       }
     }
     if (agreeing.isEmpty()) {
       return List.of();
     }
     List<ObservedServer> available = servers.stream().filter(other -> !isLate(other, now)).toList();
+    if (mayBeIsolatedWith(available) && !outlastsSync) {
+      needsCatalogSync |= !precedesSync;
+      return List.of();
+    }
     return agreeing.size() >= Math.min(REQUIRED_WITNESS_COUNT, available.size())
             && countRacks(agreeing) >= Math.min(REQUIRED_WITNESS_COUNT, countRacks(available))
         ? agreeing.stream().map(witness -> witness.id.name()).toList()
         : List.of();
+  }
+
+  /**
+   * Returns whether this coordinator and all that it hears may be the ones that are cut off. Its
+   * fences would then take effect when the link returns. A sync of the catalog within the silence
+   * excludes that.
+   */
+  private boolean mayBeIsolatedWith(List<ObservedServer> available) {
+    return countRacks(available) == 1
+        && (countRacks(servers) > 1 || 2 * available.size() <= servers.size());
   }
 
   private Optional<Finding> checkLock(
@@ -233,7 +274,7 @@ final class SilenceRules {
         : Math.min(observedNanos, now - server.lastHeartbeatNanos);
   }
 
-  private static long countRacks(List<ObservedServer> group) {
+  private static long countRacks(Collection<ObservedServer> group) {
     return group.stream().map(server -> server.address.getRack()).distinct().count();
   }
 }

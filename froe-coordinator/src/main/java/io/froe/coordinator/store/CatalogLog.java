@@ -1,7 +1,9 @@
 package io.froe.coordinator.store;
 
+import com.google.common.base.Suppliers;
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogMessages;
+import io.froe.coordinator.catalog.CatalogSnapshot;
 import io.froe.log.write.LogWriter;
 import io.froe.protocol.Barrier;
 import io.froe.protocol.CatalogRecord;
@@ -287,8 +289,10 @@ public final class CatalogLog {
     Executor executor = isBatchUrgent ? loop::executeUrgently : loop;
     isBatchOpen = false;
     isBatchUrgent = false;
-    snapshots.startSnapshotIfDue(this);
-    mirror.startWriteIfDue(this);
+    // Both are due in the first batch of a term.
+    Supplier<CatalogSnapshot> snapshot = Suppliers.memoize(catalog::createSnapshot);
+    snapshots.startSnapshotIfDue(this, snapshot);
+    mirror.startWriteIfDue(this, snapshot);
     long index = catalog.getIndex();
     if (index > durableIndex) {
       // A failure means that the log is fenced, which ends the term.

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -239,7 +240,11 @@ final class MirrorWriter {
     startWriteIfDue(log);
   }
 
-  void startWriteIfDue(CatalogLog log) {
+  private void startWriteIfDue(CatalogLog log) {
+    startWriteIfDue(log, log.getCatalog()::createSnapshot);
+  }
+
+  void startWriteIfDue(CatalogLog log, Supplier<CatalogSnapshot> state) {
     long index = log.getCatalog().getIndex();
     if (isWriting || index == mirroredIndex || !(urgentIndex > mirroredIndex || pause.isDone())) {
       return;
@@ -252,7 +257,7 @@ final class MirrorWriter {
     Content content;
     List<? extends MessageLite> entries;
     if (isState) {
-      CatalogSnapshot snapshot = log.getCatalog().createSnapshot();
+      CatalogSnapshot snapshot = state.get();
       entries = snapshot.listAllRanges();
       content = path -> SnapshotFile.writeSnapshot(fileStore, path, snapshot);
     } else {

@@ -10,6 +10,7 @@ import io.froe.runtime.filestore.FileStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,7 +60,7 @@ final class SnapshotWriter {
     dueReplayBytes = 0;
   }
 
-  void startSnapshotIfDue(CatalogLog log) {
+  void startSnapshotIfDue(CatalogLog log, Supplier<CatalogSnapshot> state) {
     long replayBytes =
         writer.getAppendPosition()
             + (writer.getCurrentFileNumber() - LogFileNames.FIRST_FILE_NUMBER) * getFileCost();
@@ -68,9 +69,7 @@ final class SnapshotWriter {
     }
     isWriting = true;
     CatalogSnapshot snapshot =
-        log.getCatalog()
-            .createSnapshot()
-            .withFirstLogFileNumber(writer.getFileNumber(writer.getAppendPosition()));
+        state.get().withFirstLogFileNumber(writer.getFileNumber(writer.getAppendPosition()));
     log.runWhenDurable(
         () -> executor.execute(() -> writeSnapshot(snapshot, replayBytes, log.getLoop())));
   }

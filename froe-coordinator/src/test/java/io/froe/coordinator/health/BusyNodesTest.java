@@ -100,6 +100,34 @@ final class BusyNodesTest {
     assertThat(runRounds(10)).contains(SLOW_NODES);
   }
 
+  @ParameterizedTest
+  @CsvSource({"950, 2, 0, 0", "400, 2, 0.7, 0", "400, 150, 0, 0", "400, 2, 0, 5"})
+  void sparesASaturatedServerUntilAMassRecoveryEnds(
+      int latencyMillis, int connectMillis, double pauseShare, int failedCount) {
+    this.latencyMillis = latencyMillis;
+    this.connectMillis = connectMillis;
+    slowProcessors.setPauseShare(pauseShare);
+    failedConnectCount = failedCount;
+    lateConnectCount = failedCount / 5;
+    view.setOpenRecoveryCount(SERVER_COUNT / 10 + 1);
+
+    assertThat(runRounds(20)).noneMatch(name -> name.startsWith("server-"));
+    view.setOpenRecoveryCount(SERVER_COUNT / 10);
+    assertThat(runRounds(5)).contains("server-3");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.97, 0.18, 2500, 0", "0.97, 0.18, 6, 5", "0.97, 0.04, 300, 0", "0.6, 0.1, 300, 0"})
+  void evictsAFaultyServerDuringAMassRecovery(
+      double saturation, double share, int latencyMillis, int failedCount) {
+    slowProcessors.setSaturation(saturation).setProcessShare(share);
+    this.latencyMillis = latencyMillis;
+    failedConnectCount = failedCount;
+    view.setOpenRecoveryCount(SERVER_COUNT);
+
+    assertThat(runRounds(5)).contains("server-3");
+  }
+
   @Test
   void evictsAHostWhoseProcessorsOtherProgramsFill() {
     slowProcessors.setProcessShare(0.04);

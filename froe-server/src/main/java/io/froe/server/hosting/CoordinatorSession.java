@@ -45,6 +45,7 @@ public final class CoordinatorSession implements CoordinatorLink {
   private CatalogVersion version = CatalogVersion.getDefaultInstance();
   private Registration registration = Registration.getDefaultInstance();
   private Supplier<List<Long>> epochs = List::of;
+  private Supplier<Heartbeat> firstHeartbeat = Heartbeat::getDefaultInstance;
   private @Nullable Stream stream;
 
   public CoordinatorSession(Environment environment, CoordinatorLocator locator) {
@@ -61,8 +62,10 @@ public final class CoordinatorSession implements CoordinatorLink {
   void start(
       Registration registration,
       Supplier<List<Long>> epochs,
+      Supplier<Heartbeat> firstHeartbeat,
       Consumer<CoordinatorMessage> receiver) {
     this.epochs = epochs;
+    this.firstHeartbeat = firstHeartbeat;
     this.registration = registration;
     Runnable reconnect = () -> eventThread.execute(() -> connect(receiver));
     locator.addChangeListener(reconnect);
@@ -133,6 +136,10 @@ public final class CoordinatorSession implements CoordinatorLink {
                         environment.getClusterVersion().isFinalized() ? epochs.get() : List.of())
                     .setSupportedVersions(ProtocolVersion.SUPPORTED))
             .build());
+    if (version.getTerm() > 0) {
+      // A new coordinator needs the standbys before it can answer, which may await its mirror.
+      sendHeartbeat(firstHeartbeat.get());
+    }
   }
 
   private final class Stream extends ClientCall.Listener<CoordinatorMessage> {

@@ -79,6 +79,11 @@ final class HeartbeatSender {
       fullReportNanos = nowNanos;
       selectPeriodicReports();
     }
+    session.sendHeartbeat(createHeartbeat());
+  }
+
+  /** Reports only the ranges that have changed since the last heartbeat. */
+  Heartbeat createHeartbeat() {
     Heartbeat.Builder heartbeat =
         Heartbeat.newBuilder()
             .setAppliedIndex(appliedIndex)
@@ -91,14 +96,14 @@ final class HeartbeatSender {
             .setScratchStallMillis(scratchStore.getStallDuration().toMillis())
             .setMemoryBytes(context.getMemoryBytes());
     if (environment.getClusterVersion().isFinalized()) {
-      heartbeat.setMonotonicNanos(nowNanos);
+      heartbeat.setMonotonicNanos(environment.getMonotonicNanos());
     }
     if (context.getClock().hasExpiryTime()) {
       heartbeat.setExpiryMicros(context.getClock().getExpiryMicros());
     }
     ranges.getRanges().forEach(hosted -> addRange(heartbeat, hosted));
     standbys.addReports(heartbeat);
-    session.sendHeartbeat(heartbeat.build());
+    return heartbeat.build();
   }
 
   /** Has the busiest ranges reported, and the others in turn. */

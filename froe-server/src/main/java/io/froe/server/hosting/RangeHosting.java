@@ -122,6 +122,7 @@ public final class RangeHosting implements RangeHost {
             .setMemoryBudget(context.getMemoryPool().getPlan().getFlushBytes())
             .build(),
         () -> ranges.getRanges().stream().map(hosted -> hosted.range.getEpoch()).toList(),
+        heartbeats::createHeartbeat,
         message -> applyMessage(message, routingListener));
     repeatTask(settings.get(RuntimeSettings.HEARTBEAT_INTERVAL), heartbeats::sendHeartbeat);
     repeatTask(settings.get(HostingSettings.MAINTENANCE_INTERVAL), scheduler::schedulePeriodicWork);
