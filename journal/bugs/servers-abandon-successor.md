@@ -12,4 +12,4 @@
 
 **Cost.** Reasoned: a server returns up to one session timeout after the pause.
 
-**Limit.** By reading: a server that misses the one announcement waits for ZooKeeper. A repeated announcement could draw a restarted server to a coordinator that has not noticed its fence, so it was not built.
+**A missed announcement.** A server that missed the one announcement waited for ZooKeeper, and was fenced after 15 s. A failed announcement is now repeated each second, up to 20 times. A sync of the catalog precedes each repetition, so a coordinator that has not noticed its fence attracts no restarted server. The test is `SilentRackTest.keepsAServerThatMissesTheFirstAnnouncementWhileZooKeeperHasNoLeader`.

@@ -359,8 +359,7 @@ public final class Coordinator {
     ActiveTerm term = ActiveTerm.startTerm(process, log, () -> lockView, () -> isElected);
     activeTerm = Optional.of(term);
     // Only now are the servers' sessions and reports accepted.
-    announcer.announceTerm(
-        transport, log.getCatalog().listLiveEndpoints(), log.getCatalog().getVersion().getTerm());
+    announcer.announceTerm(transport, log);
     takeoverFailure = Optional.empty();
     failedCheckCount = 0;
     gauges.followTerm(term.admin());
@@ -461,8 +460,7 @@ public final class Coordinator {
   /** Otherwise a takeover would begin with hundreds of handshakes, in code that has never run. */
   private void openConnections(Transport serverTransport) {
     if (!hasTerm) {
-      announcer.announceTerm(
-          serverTransport, store.listServerEndpoints(), ServerAnnouncer.STANDBY_TERM);
+      announcer.announceStandby(serverTransport, store.listServerEndpoints());
       try {
         var unused = process.fileStore().findUnreachableLogServices();
       } catch (IOException e) {

@@ -1,5 +1,6 @@
 package io.froe.coordinator;
 
+import io.froe.coordinator.store.CatalogLog;
 import io.froe.protocol.CoordinatorAnnouncement;
 import io.froe.protocol.PeerServiceGrpc;
 import io.froe.transport.Transport;
@@ -7,18 +8,59 @@ import io.froe.transport.UnaryCalls;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 
 /**
- * Names this coordinator to the servers. One attempt suffices, because the lock service names the
- * active one too. Thread-safe; the calls start on {@code executor}.
+ * Names this coordinator to the servers, whose lock service may have failed with its predecessor.
+ * The calls start on {@code executor}.
  */
 record ServerAnnouncer(Executor executor, String ownEndpoint) {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  /** These outlast the default timeout after which a server without heartbeats is fenced. */
+  private static final int MAX_ATTEMPT_COUNT = 20;
 
   /** The term of a standby, to which a server only connects. */
-  static final long STANDBY_TERM = 0;
+  private static final long STANDBY_TERM = 0;
 
-  void announceTerm(Transport transport, List<String> serverEndpoints, long term) {
+  /** Thread-safe. */
+  void announceStandby(Transport transport, List<String> serverEndpoints) {
+    startCalls(transport, serverEndpoints, STANDBY_TERM, endpoint -> {});
+  }
+
+  /** Repeats each failed call while its server is live and the term lasts. Needs the event loop. */
+  void announceTerm(Transport transport, CatalogLog log) {
+    startAttempt(transport, log, log.getCatalog().listLiveEndpoints(), 1);
+  }
+
+  private void startAttempt(
+      Transport transport, CatalogLog log, List<String> serverEndpoints, int attemptNumber) {
+    startCalls(
+        transport,
+        serverEndpoints,
+        log.getCatalog().getVersion().getTerm(),
+        endpoint ->
+            log.getLoop()
+                .schedule(
+                    RETRY_DELAY,
+                    () -> {
+                      if (attemptNumber < MAX_ATTEMPT_COUNT
+                          && log.getCatalog().listLiveEndpoints().contains(endpoint)) {
+                        // A coordinator that has missed its fence must attract no server.
+                        log.appendBarrier();
+                        log.runWhenDurable(
+                            () ->
+                                startAttempt(transport, log, List.of(endpoint), attemptNumber + 1));
+                      }
+                    }));
+  }
+
+  private void startCalls(
+      Transport transport,
+      List<String> serverEndpoints,
+      long term,
+      Consumer<String> failureListener) {
     CoordinatorAnnouncement announcement =
         CoordinatorAnnouncement.newBuilder().setEndpoint(ownEndpoint).setTerm(term).build();
     executor.execute(
@@ -26,9 +68,15 @@ record ServerAnnouncer(Executor executor, String ownEndpoint) {
             serverEndpoints.forEach(
                 endpoint ->
                     UnaryCalls.startCall(
-                        transport.getChannel(endpoint),
-                        PeerServiceGrpc.getAnnounceCoordinatorMethod(),
-                        announcement,
-                        transport.createDeadline(TIMEOUT))));
+                            transport.getChannel(endpoint),
+                            PeerServiceGrpc.getAnnounceCoordinatorMethod(),
+                            announcement,
+                            transport.createDeadline(TIMEOUT))
+                        .whenComplete(
+                            (response, failure) -> {
+                              if (failure != null) {
+                                failureListener.accept(endpoint);
+                              }
+                            })));
   }
 }

@@ -54,10 +54,17 @@ public record CatalogSnapshot(
    * servers may have acted on them. The {@code last} arguments are the highest values that other
    * files show.
    *
-   * @param restoreCount the restores since this snapshot, including the present one
+   * @param restoreCount the restores since this snapshot, including the present one, and any
+   *     further restore numbers that the term skips
+   * @param familyRestoreCount the same without those numbers, because family ids are few
    */
   public CatalogSnapshot skipLostRecords(
-      long restoreCount, long lastIndex, long lastIncarnation, long lastEpoch, long nowMicros) {
+      long restoreCount,
+      long familyRestoreCount,
+      long lastIndex,
+      long lastIncarnation,
+      long lastEpoch,
+      long nowMicros) {
     long skipCount = restoreCount * SKIPPED_ID_COUNT;
     long index = Math.max(header.getVersion().getIndex() + skipCount, lastIndex + SKIPPED_ID_COUNT);
     SnapshotHeader.Builder newHeader =
@@ -89,7 +96,9 @@ public record CatalogSnapshot(
                                     .setIncarnation(server.getAddress().getIncarnation()))
                             .build())
             .toList(),
-        tables.stream().map(table -> FamilyEditor.skipIdentifiers(table, restoreCount)).toList(),
+        tables.stream()
+            .map(table -> FamilyEditor.skipIdentifiers(table, restoreCount, familyRestoreCount))
+            .toList(),
         ranges,
         savedTables,
         savedRanges);

@@ -48,8 +48,9 @@ final class FamilyEditor {
   }
 
   /** Skips the family ids and schema versions that lost catalog records may have used. */
-  static TableDescriptor skipIdentifiers(TableDescriptor table, long restoreCount) {
-    long lastFamilyId = table.getLastFamilyId() + restoreCount * MAX_FAMILY_COUNT;
+  static TableDescriptor skipIdentifiers(
+      TableDescriptor table, long restoreCount, long familyRestoreCount) {
+    long lastFamilyId = table.getLastFamilyId() + familyRestoreCount * MAX_FAMILY_COUNT;
     return table.toBuilder()
         .setSchemaVersion(
             table.getSchemaVersion() + restoreCount * CatalogSnapshot.SKIPPED_ID_COUNT)

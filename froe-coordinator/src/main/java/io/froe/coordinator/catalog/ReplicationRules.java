@@ -459,7 +459,7 @@ public final class ReplicationRules {
       next.getReplicationBuilder().setCompletedSwitchId(own.getSwitchId());
     } else {
       // The other site may have used further ids.
-      next.setLastFamilyId(FamilyEditor.skipIdentifiers(table, 1).getLastFamilyId());
+      next.setLastFamilyId(FamilyEditor.skipIdentifiers(table, 1, 1).getLastFamilyId());
       next.getReplicationBuilder().clearCompletedSwitchId();
     }
     // The replica of a DRAINING primary may already have the next generation.

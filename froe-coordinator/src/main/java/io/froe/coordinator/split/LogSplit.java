@@ -21,6 +21,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The tasks and outputs of one log. Outputs may arrive before their extent, and may have other
@@ -49,6 +50,7 @@ final class LogSplit {
   private int nextOutputIndex;
   private Map<Long, Long> flushedCounters = ImmutableMap.of();
   private boolean isNeeded;
+  private @Nullable SplitStatus status;
 
   private record ExtentKey(String path, long length) {}
 
@@ -141,13 +143,16 @@ final class LogSplit {
   void addOutput(TaskOutput output) {
     if (getExtent(output.getSpan()).outputsById.putIfAbsent(output.getId(), output) == null) {
       outputsByIndex.put(nextOutputIndex++, output);
+      invalidateStatus();
     }
   }
 
   /** Removes and returns the outputs that match {@code condition}. */
   List<TaskOutput> removeOutputs(Predicate<TaskOutput> condition) {
     List<TaskOutput> removed = outputsByIndex.values().stream().filter(condition).toList();
-    outputsByIndex.values().removeIf(condition);
+    if (outputsByIndex.values().removeIf(condition)) {
+      invalidateStatus();
+    }
     removed.forEach(output -> getExtent(output.getSpan()).outputsById.remove(output.getId()));
     return removed;
   }
@@ -183,9 +188,19 @@ final class LogSplit {
     return getDemandedTasks().stream().allMatch(task -> task.state == Task.State.FINISHED);
   }
 
-  SplitStatus createStatus() {
-    return new SplitStatus(
-        getProgress(), getTasks().stream().flatMap(task -> task.recentAttempts.stream()).toList());
+  /** Must accompany each change of a task or of the outputs. */
+  void invalidateStatus() {
+    status = null;
+  }
+
+  SplitStatus getStatus() {
+    if (status == null) {
+      status =
+          new SplitStatus(
+              getProgress(),
+              getTasks().stream().flatMap(task -> task.recentAttempts.stream()).toList());
+    }
+    return status;
   }
 
   SplitProgress getProgress() {

@@ -16,6 +16,7 @@ final class QueuedTasks {
 
   void setState(Task task, Task.State state) {
     task.state = state;
+    task.log.invalidateStatus();
     if (state == Task.State.QUEUED) {
       tasks.add(task);
       task.replicaHosts.forEach(host -> tasksByHost.put(host, task));

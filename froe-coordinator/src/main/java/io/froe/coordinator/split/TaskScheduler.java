@@ -157,7 +157,7 @@ final class TaskScheduler {
 
   /** Returns the state of each log by incarnation. */
   Map<Long, SplitStatus> createStatuses() {
-    return ImmutableMap.copyOf(Maps.transformValues(logs, LogSplit::createStatus));
+    return ImmutableMap.copyOf(Maps.transformValues(logs, LogSplit::getStatus));
   }
 
   CompletableFuture<ClaimTasksResponse> claimTasks(ClaimTasksRequest request) {
@@ -329,6 +329,7 @@ final class TaskScheduler {
     for (Task task : log.getExtentTasks(failure.getSpan())) {
       if (task.span.equals(failure.getSpan()) && task.state != State.FINISHED) {
         task.error = failure.getError();
+        log.invalidateStatus();
         if (task.lastWorker == worker) {
           scheduleNextAttempt(task, retryDelay, "split.retry-after-failure");
         }

@@ -176,6 +176,7 @@ public final class CatalogRestorer {
     CatalogSnapshot snapshot =
         plan.mirror.skipLostRecords(
             restoreCount,
+            restoreSeconds == 0 ? restoreCount : countPossibleRestores(mirrorTerm),
             plan.lastKnownIndex,
             lastIncarnation,
             plan.lostEpochs.stream().mapToLong(LostEdits.Epoch::epoch).reduce(0, Math::max),
@@ -201,6 +202,14 @@ public final class CatalogRestorer {
         stagedRoot,
         Math.max(snapshot.header().getClusterVersion(), VersionMarkers.findVersion(fileStore)));
     fileStore.rename(stagedRoot, CatalogDirectory.ROOT);
+  }
+
+  /** Counts the recorded restores after {@code term}, and one whose record an old disk has lost. */
+  private long countPossibleRestores(long term) throws IOException {
+    return 1
+        + CatalogDirectory.parseNumbers(fileStore.listIfPresent(RESTORE_ROOT), "").stream()
+            .filter(number -> number > term / CatalogSnapshot.SKIPPED_ID_COUNT)
+            .count();
   }
 
   /**

@@ -88,6 +88,19 @@ class TaskSchedulerTest {
   }
 
   @Test
+  void rebuildsOnlyTheStatusesOfChangedLogs() {
+    registerWorkers(1);
+    sealLog(createExtent("a", 100));
+    scheduler.addExtent(LOG + 1, createExtent("b", 100), COUNTERS);
+    Map<Long, SplitStatus> earlier = scheduler.createStatuses();
+
+    assertThat(getSpans(startClaim(1, 1))).extracting(LogSpan::getPath).containsExactly("a");
+
+    assertThat(scheduler.createStatuses().get(LOG)).isNotEqualTo(earlier.get(LOG));
+    assertThat(scheduler.createStatuses().get(LOG + 1)).isSameAs(earlier.get(LOG + 1));
+  }
+
+  @Test
   void prefersTasksWithLocalReplicas() {
     registerWorkers(2);
     sealLog(

@@ -100,6 +100,15 @@ final class NamespaceRestoreTest {
 
     assertThat(cluster.getClient().getRoutingTable().getVersion().getTerm())
         .isGreaterThan(lostTerm);
+    SimulatedProcess reader = cluster.getSimulation().createProcess("reader");
+    assertThat(
+            new CatalogRestorer(reader, cluster.getHdfs().connect(reader), List.of())
+                .planRestore()
+                .mirror()
+                .tables())
+        .as("tables with ids for further families")
+        .isNotEmpty()
+        .allMatch(descriptor -> descriptor.getLastFamilyId() < 3000);
   }
 
   @Test

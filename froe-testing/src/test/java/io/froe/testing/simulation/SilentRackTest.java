@@ -88,6 +88,27 @@ class SilentRackTest {
     }
   }
 
+  @Test
+  void keepsAServerThatMissesTheFirstAnnouncementWhileZooKeeperHasNoLeader() throws IOException {
+    try (LoadedCluster loaded = startWithFailover(3)) {
+      SimulatedCluster cluster = loaded.cluster;
+      String server = cluster.getServerNames().get(0);
+      SimulatedProcess active = cluster.awaitActiveCoordinator();
+      cluster.getLockService().setAvailable(false);
+      cluster.getCoordinatorNames().forEach(name -> cluster.setLinkOpen(name, server, false));
+      cluster.setNodeIsolated(active.getName(), true);
+      cluster.getSimulation().runFor(Duration.ofSeconds(6));
+
+      cluster.getCoordinatorNames().stream()
+          .filter(name -> !name.equals(active.getName()))
+          .forEach(name -> cluster.setLinkOpen(name, server, true));
+      cluster.getSimulation().runFor(Duration.ofSeconds(20));
+
+      assertThat(loaded.countVerdicts("fence")).isZero();
+      cluster.getLockService().setAvailable(true);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void fencedCoordinatorDefersItsTakeoverWhileZooKeeperHangs(boolean crashesSuccessor)
