@@ -160,8 +160,11 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
    */
   public boolean isCutOff() {
     Duration timeout = context.settings.get(LivenessSettings.UNRESPONSIVE_TIMEOUT);
-    Duration stall = Comparators.max(log.getStallDuration(), log.getNameNodeSilence());
-    return subtractSharedStall(stall).compareTo(timeout) >= 0
+    Duration stall =
+        Comparators.max(
+            subtractSharedStall(log.getStallDuration()),
+            sharedStalls.subtractSharedCall(log.getNameNodeSilence()));
+    return stall.compareTo(timeout) >= 0
         || view.isCoordinatorCutOff(context.lockView.get(), environment.getMonotonicNanos())
         || deliveries.isMajorityStalled(view.getServerCount(), timeout);
   }

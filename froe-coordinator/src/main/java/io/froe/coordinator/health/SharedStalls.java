@@ -16,6 +16,9 @@ final class SharedStalls {
   /** A new file takes about ten successive calls, and a sample sees half of one call. */
   private static final int STALL_FACTOR = 40;
 
+  /** Allows one call to take four times as long as the servers' calls. */
+  private static final int CALL_FACTOR = 8;
+
   private record Sample(long medianMillis, long timeNanos) {}
 
   private final Duration timeout;
@@ -36,8 +39,17 @@ final class SharedStalls {
 
   /** Returns the part of {@code stall} that the servers' recent stalls do not explain. */
   Duration subtractSharedPart(Duration stall) {
+    return subtractMedians(stall, STALL_FACTOR);
+  }
+
+  /** Like {@link #subtractSharedPart}, for the {@code silence} of a single call. */
+  Duration subtractSharedCall(Duration silence) {
+    return subtractMedians(silence, CALL_FACTOR);
+  }
+
+  private Duration subtractMedians(Duration stall, int factor) {
     long maxMedianMillis = samples.stream().mapToLong(Sample::medianMillis).max().orElse(0);
     return stall.minusNanos(
-        Math.min(stall.toNanos(), MILLISECONDS.toNanos(STALL_FACTOR * maxMedianMillis)));
+        Math.min(stall.toNanos(), MILLISECONDS.toNanos(factor * maxMedianMillis)));
   }
 }

@@ -19,5 +19,6 @@ final class SharedStallsTest {
     }
 
     assertThat(stalls.subtractSharedPart(stall)).isEqualTo(Duration.ofSeconds(18));
+    assertThat(stalls.subtractSharedCall(stall)).isEqualTo(Duration.ofMillis(27_600));
   }
 }
