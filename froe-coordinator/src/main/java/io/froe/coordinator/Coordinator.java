@@ -61,6 +61,7 @@ public final class Coordinator {
   private static final Duration CONNECTION_INTERVAL = Duration.ofSeconds(5);
   private static final Duration MIRROR_CHECK_INTERVAL = Duration.ofSeconds(5);
   private static final Duration MIRROR_STALL_TIMEOUT = Duration.ofSeconds(18);
+  private static final Duration MAX_FOLLOW_DELAY = Duration.ofSeconds(5);
 
   private final ProcessResources process;
   private final Environment environment;
@@ -84,6 +85,9 @@ public final class Coordinator {
   // The unfinished takeovers that were yielded since any coordinator was last seen active.
   private int yieldCount;
   private long followedIndex;
+  // The end of the last successful follow, or else of the last term, or the start of the process.
+  private volatile long followNanos;
+  private volatile boolean hasFollowed;
   private int unansweredCheckCount;
   private CompletableFuture<Void> storeCheck = CompletableFuture.completedFuture(null);
   private volatile boolean isElected;
@@ -113,6 +117,7 @@ public final class Coordinator {
             RuntimeSettings.getEndpoint(process.settings()));
     mirrorCheckThread = environment.createExecutor("mirror-check", 1);
     mirrorCheck = new MirrorStallCheck(process.fileStore());
+    followNanos = environment.getMonotonicNanos();
   }
 
   /**
@@ -156,6 +161,18 @@ public final class Coordinator {
     return lockView.holders().isPresent();
   }
 
+  /** Returns by how much this standby's next successful read of the catalog is overdue. */
+  public Duration getFollowDelay() {
+    Duration delay =
+        Duration.ofNanos(environment.getMonotonicNanos() - followNanos)
+            .minus(process.settings().get(CatalogSettings.FOLLOW_INTERVAL));
+    return delay.isNegative() ? Duration.ZERO : delay;
+  }
+
+  private boolean followsCatalog() {
+    return hasFollowed && getFollowDelay().compareTo(MAX_FOLLOW_DELAY) < 0;
+  }
+
   /** Returns why this process is elected and not active, once a takeover has failed. */
   public Optional<IOException> getTakeoverFailure() {
     return takeoverFailure.filter(unused -> isElected);
@@ -182,7 +199,7 @@ public final class Coordinator {
                     eventThread,
                     RuntimeSettings.getNodeName(settings),
                     () -> activeTerm.map(ActiveTerm::admin),
-                    () -> getTakeoverFailure().map(Coordinator::describeTakeoverFailure))
+                    () -> getTakeoverFailure().map(Coordinator::describeTakeoverFailure), this::followsCatalog)
                 .bindService(),
             new HealthViewService(() -> activeTerm.map(ActiveTerm::health)).bindService(),
             process.splitQueue().getService()));
@@ -478,8 +495,13 @@ public final class Coordinator {
 
   private void followCatalog() {
     try {
-      if (!hasTerm) {
+      if (hasTerm) {
+        hasFollowed = false;
+        followNanos = environment.getMonotonicNanos();
+      } else {
         long index = store.followCatalog(() -> hasTerm);
+        followNanos = environment.getMonotonicNanos();
+        hasFollowed = true;
         eventThread.execute(() -> recordFollowedIndex(index));
       }
     } catch (UnsupportedVersionException e) {

@@ -17,7 +17,6 @@ import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -49,6 +48,18 @@ public final class ClusterProbe {
         .findFirst();
   }
 
+  /** Returns the DataNodes that the active NameNode has in service with {@code minFreeBytes}. */
+  public List<Node> listWritableDataNodes(List<Node> nodes, long minFreeBytes) {
+    List<JsonObject> reports =
+        findActiveNameNode(nodes).map(this::fetchDataNodeReports).orElse(List.of()).stream()
+            .filter(report -> report.get("adminState").getAsString().equals("In Service"))
+            .filter(report -> report.get("remaining").getAsLong() >= minFreeBytes)
+            .toList();
+    return Node.selectRole(nodes, Role.DATANODE).stream()
+        .filter(node -> reports.stream().anyMatch(report -> isReporting(report, node)))
+        .toList();
+  }
+
   /** Returns the first reason why the cluster of {@code nodes} does not serve yet. */
   public Optional<String> findUnreadyReason(List<Node> nodes) {
     for (Node node : nodes) {
@@ -68,12 +79,9 @@ public final class ClusterProbe {
           .isEmpty()) {
         return Optional.of(nameNode.name() + " is starting or in safe mode");
       }
-      JsonObject liveNodes =
-          JsonParser.parseString(
-                  readNameNodeBean(nameNode, "NameNodeInfo", "LiveNodes").orElse("{}"))
-              .getAsJsonObject();
+      List<JsonObject> reports = fetchDataNodeReports(nameNode);
       for (Node dataNode : Node.selectRole(nodes, Role.DATANODE)) {
-        if (liveNodes.entrySet().stream().noneMatch(entry -> isReporting(entry, dataNode))) {
+        if (reports.stream().noneMatch(report -> isReporting(report, dataNode))) {
           return Optional.of(dataNode.name() + " has not reported to " + nameNode.name());
         }
       }
@@ -84,8 +92,14 @@ public final class ClusterProbe {
         : Optional.of("no NameNode is active");
   }
 
-  private static boolean isReporting(Map.Entry<String, JsonElement> liveNode, Node dataNode) {
-    JsonObject report = liveNode.getValue().getAsJsonObject();
+  private List<JsonObject> fetchDataNodeReports(Node nameNode) {
+    String liveNodes = readNameNodeBean(nameNode, "NameNodeInfo", "LiveNodes").orElse("{}");
+    return JsonParser.parseString(liveNodes).getAsJsonObject().asMap().values().stream()
+        .map(JsonElement::getAsJsonObject)
+        .toList();
+  }
+
+  private static boolean isReporting(JsonObject report, Node dataNode) {
     return dataNode.hasAddress(report.get("xferaddr").getAsString())
         && report.get("capacity").getAsLong() > 0
         && report.get("lastContact").getAsLong() <= 1;
@@ -137,7 +151,8 @@ public final class ClusterProbe {
         .max(Comparator.comparingLong(coordinator -> coordinator.status.getVersion().getTerm()));
   }
 
-  private CoordinatorStatus queryCoordinator(Node node) {
+  /** Returns the default instance if {@code node} does not answer. */
+  public CoordinatorStatus queryCoordinator(Node node) {
     try {
       return adminClient
           .get()

@@ -1,5 +1,8 @@
 package io.froe.cli.rolling;
 
+import io.froe.log.write.LogWriter;
+import io.froe.hdfs.client.HdfsSettings;
+import com.google.common.primitives.Longs;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.io.MoreFiles;
@@ -21,20 +24,19 @@ import java.util.regex.Pattern;
 final class NodeSelection {
   private static final Pattern FILE_NAME = Pattern.compile("(([a-z]+)-[0-9]+)\\.properties");
 
+  private record NodeFile(Path path, String name, Role role) {
+    Settings readSettings() throws IOException {
+      return role.applyDefaults(Settings.createFrom(ConfigFiles.readProperties(path)));
+    }
+  }
+
   private NodeSelection() {}
 
   /** Reads the output directory of {@code deploy}, or the directory of a local cluster. */
   static List<Node> readNodes(Path directory) throws IOException {
     List<Node> nodes = new ArrayList<>();
-    for (Path subdirectory : MoreFiles.listFiles(directory)) {
-      if (Files.isDirectory(subdirectory)) {
-        for (Path file : MoreFiles.listFiles(subdirectory)) {
-          Matcher fileName = FILE_NAME.matcher(String.valueOf(file.getFileName()));
-          if (fileName.matches()) {
-            nodes.add(readNode(file, fileName.group(1), Role.parseName(fileName.group(2))));
-          }
-        }
-      }
+    for (NodeFile file : listNodeFiles(directory)) {
+      nodes.add(readNode(file));
     }
     checkArgument(
         !Node.selectRole(nodes, Role.COORDINATOR).isEmpty(),
@@ -76,11 +78,42 @@ final class NodeSelection {
     return nodes.stream().map(Node::name).toList();
   }
 
-  private static Node readNode(Path file, String name, Role role) throws IOException {
-    Settings settings = role.applyDefaults(Settings.createFrom(ConfigFiles.readProperties(file)));
+  /** Returns the space that a DataNode needs for any data block or log file of this cluster. */
+  static long readMinFreeBytes(Path directory) throws IOException {
+    long minFreeBytes = 0;
+    for (NodeFile file : listNodeFiles(directory)) {
+      if (file.role == Role.SERVER || file.role == Role.COORDINATOR) {
+        Settings settings = file.readSettings();
+        minFreeBytes =
+            Longs.max(
+                minFreeBytes,
+                settings.get(HdfsSettings.DATA_BLOCK_SIZE),
+                LogWriter.computeMaxFileLength(settings));
+      }
+    }
+    return minFreeBytes;
+  }
+
+  private static List<NodeFile> listNodeFiles(Path directory) throws IOException {
+    List<NodeFile> files = new ArrayList<>();
+    for (Path subdirectory : MoreFiles.listFiles(directory)) {
+      if (Files.isDirectory(subdirectory)) {
+        for (Path file : MoreFiles.listFiles(subdirectory)) {
+          Matcher fileName = FILE_NAME.matcher(String.valueOf(file.getFileName()));
+          if (fileName.matches()) {
+            files.add(new NodeFile(file, fileName.group(1), Role.parseName(fileName.group(2))));
+          }
+        }
+      }
+    }
+    return files;
+  }
+
+  private static Node readNode(NodeFile file) throws IOException {
+    Settings settings = file.readSettings();
     return new Node(
-        name,
-        role,
+        file.name,
+        file.role,
         settings.get(RuntimeSettings.NODE_RACK),
         settings.get(RuntimeSettings.NODE_HOST),
         settings.get(RuntimeSettings.NODE_PORT),

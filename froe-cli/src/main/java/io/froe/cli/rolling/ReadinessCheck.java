@@ -1,5 +1,10 @@
 package io.froe.cli.rolling;
 
+import io.froe.protocol.version.ProtocolVersion;
+import io.froe.protocol.CoordinatorStatus;
+import io.froe.runtime.filestore.FileStore;
+import java.util.function.Supplier;
+import java.util.ArrayList;
 import com.google.common.base.Stopwatch;
 import com.google.common.net.HostAndPort;
 import com.google.gson.JsonElement;
@@ -46,16 +51,18 @@ final class ReadinessCheck {
   private final List<Node> nodes;
   private final AdminClient admin;
   private final Duration timeout;
+  private final long minFreeBytes;
   private final ClusterProbe probe;
   private final HadoopJmxClient jmxClient;
   private final Configuration hadoopConfiguration;
 
-  /** {@code timeout} bounds each wait. */
-  ReadinessCheck(List<Node> nodes, AdminClient admin, Settings settings, Duration timeout)
+  /** {@code timeout} bounds each wait. A DataNode below {@code minFreeBytes} counts as full. */
+  ReadinessCheck(List<Node> nodes, AdminClient admin, Settings settings, Duration timeout, long minFreeBytes)
       throws IOException {
     this.nodes = nodes;
     this.admin = admin;
     this.timeout = timeout;
+    this.minFreeBytes = minFreeBytes;
     probe = new ClusterProbe(() -> admin, settings);
     jmxClient = new HadoopJmxClient(settings, CALL_TIMEOUT);
     hadoopConfiguration = HdfsDefaults.createConfiguration(settings);
@@ -79,12 +86,24 @@ final class ReadinessCheck {
         .toList();
   }
 
-  /** Blocks until every node has rejoined and every range serves. */
-  void awaitNodes() throws IOException {
+  /**
+   * Blocks until every node has rejoined, every range serves, and each coordinator among {@code
+   * restartedNodes} is active or can take over. The other standbys may be about to be repaired.
+   */
+  void awaitNodes(List<Node> restartedNodes) throws IOException {
+    awaitCheck(() -> findUnreadyReason().or(() -> checkStandbys(restartedNodes)));
+  }
+
+  /** Blocks until the other nodes can do the work of {@code step}. */
+  void awaitRedundancy(List<Node> step) throws IOException {
+    awaitCheck(() -> checkRemainingDataNodes(step).or(() -> checkRemainingCoordinators(step)));
+  }
+
+  private void awaitCheck(Supplier<Optional<String>> check) throws IOException {
     Stopwatch stopwatch = Stopwatch.createStarted();
     Duration interval = timeout.compareTo(REPORT_INTERVAL) < 0 ? timeout : REPORT_INTERVAL;
-    while (!Polling.pollUntil(interval, () -> findUnreadyReason().isEmpty())) {
-      Optional<String> reason = findUnreadyReason();
+    while (!Polling.pollUntil(interval, () -> runCheck(check).isEmpty())) {
+      Optional<String> reason = runCheck(check);
       if (reason.isEmpty()) {
         return;
       }
@@ -102,18 +121,91 @@ final class ReadinessCheck {
     ReplicaWaiter.awaitReplicas(admin, timeout, System.err::println);
   }
 
-  private Optional<String> findUnreadyReason() {
+  private static Optional<String> runCheck(Supplier<Optional<String>> check) {
     try {
+      return check.get();
+    } catch (StatusRuntimeException e) {
+      return Optional.of("a coordinator answers " + e.getMessage());
+    }
+  }
+
+  private Optional<String> findUnreadyReason() {
       return checkNodes(Role.ZOOKEEPER, ReadinessCheck::checkZooKeeper)
           .or(() -> checkNodes(Role.JOURNALNODE, this::checkJournalNode))
           .or(() -> probe.findUnreadyReason(nodes))
           .or(() -> checkNodes(Role.NAMENODE, this::checkNameNode))
-          .or(() -> probe.findActiveNameNode(nodes).flatMap(this::checkBlockPlacement))
+          .or(() -> checkNodes(Role.DATANODE, this::checkBlockReportCount))
+          .or(this::checkBlockPlacement)
           .or(() -> checkNodes(Role.COORDINATOR, this::checkCoordinator))
           .or(this::checkServerEvictions);
-    } catch (StatusRuntimeException e) {
-      return Optional.of("a coordinator answers " + e.getMessage());
+  }
+
+  private Optional<String> checkRemainingDataNodes(List<Node> step) {
+    if (Node.selectRole(step, Role.DATANODE).isEmpty()) {
+      return Optional.empty();
     }
+    List<Node> writableNodes = new ArrayList<>(probe.listWritableDataNodes(nodes, minFreeBytes));
+    writableNodes.removeAll(step);
+    return writableNodes.size() >= FileStore.REPLICA_COUNT
+        ? Optional.empty()
+        : Optional.of(
+            ("without %s, only the DataNodes %s are known to be in service with freeBytes>=%d, and"
+                    + " writes need %d")
+                .formatted(
+                    NodeSelection.listNames(step),
+                    NodeSelection.listNames(writableNodes),
+                    minFreeBytes,
+                    FileStore.REPLICA_COUNT));
+  }
+
+  /** Any of the others may win the election, so each must be able to take over. */
+  private Optional<String> checkRemainingCoordinators(List<Node> step) {
+    if (Node.selectRole(step, Role.COORDINATOR).isEmpty()) {
+      return Optional.empty();
+    }
+    List<Node> others = streamNodes(Role.COORDINATOR).filter(node -> !step.contains(node)).toList();
+    if (others.isEmpty()) {
+      return Optional.of("no other coordinator exists");
+    }
+    return probe.findActiveCoordinator(nodes).filter(others::contains).isPresent()
+        ? Optional.empty()
+        : checkStandbys(others);
+  }
+
+  private Optional<String> checkStandbys(List<Node> selectedNodes) {
+    return Node.selectRole(selectedNodes, Role.COORDINATOR).stream()
+        .flatMap(node -> checkStandby(node).stream())
+        .findFirst();
+  }
+
+  /** Asks the process itself, because the verdict may rest on a report of its predecessor. */
+  private Optional<String> checkStandby(Node node) {
+    CoordinatorStatus status = probe.queryCoordinator(node);
+    if (status.getIsActive()) {
+      return Optional.empty();
+    }
+    if (status.getName().isEmpty()) {
+      return Optional.of(node.name() + " does not return its status");
+    }
+    if (status.hasFollowsCatalog() && !status.getFollowsCatalog()) {
+      return Optional.of(node.name() + " does not read the catalog, so it cannot take over");
+    }
+    ClusterVerdict verdict = admin.fetchVerdictFrom(node.getEndpoint(), CALL_TIMEOUT);
+    return requireCondition(verdict.hasCoordinator(), node, "knows no active coordinator")
+        .or(
+            () ->
+                ProtocolVersion.findMismatch(
+                    node.name(),
+                    ProtocolVersion.resolveInterval(status.getSupportedVersions()),
+                    verdict.getCoordinator().getClusterVersion()))
+        .or(
+            () ->
+                verdict.getProblemsList().stream()
+                    .filter(
+                        problem ->
+                            problem.getCause() == ClusterProblem.Cause.NO_STANDBY_COORDINATOR)
+                    .findFirst()
+                    .map(ClusterProblem::getDescription));
   }
 
   private Optional<String> checkNodes(Role role, Function<Node, Optional<String>> check) {
@@ -179,15 +271,36 @@ final class ReadinessCheck {
     return false;
   }
 
+  /** Until a DataNode's first report, its {@code LastBlockReport} counts from its start. */
+  private Optional<String> checkBlockReportCount(Node dataNode) {
+    long reportCount =
+        jmxClient
+            .readAttribute(
+                dataNode, "Hadoop:service=DataNode,name=DataNodeActivity-*", "BlockReportsNumOps")
+            .map(Long::parseLong)
+            .orElse(0L);
+    return requireCondition(
+        reportCount >= streamNodes(Role.NAMENODE).count(),
+        dataNode,
+        "has not reported its blocks to each NameNode since its start");
+  }
+
   /** A block with all replicas in one rack would be unreadable while that rack restarts. */
-  private Optional<String> checkBlockPlacement(Node activeNameNode) {
-    return jmxClient
+  private Optional<String> checkBlockPlacement() {
+    if (streamNodes(Role.NAMENODE).findAny().isEmpty()) {
+      return Optional.empty();
+    }
+    Optional<String> blockCount = probe.findActiveNameNode(nodes).flatMap(nameNode -> jmxClient
         .readAttribute(
-            activeNameNode,
+            nameNode,
             "Hadoop:service=NameNode,name=ReplicatedBlocksState",
-            "BadlyDistributedBlocks")
-        .filter(blockCount -> !blockCount.equals("0"))
-        .map(blockCount -> "blockCount=" + blockCount + " have all their replicas in one rack");
+            "BadlyDistributedBlocks"));
+    if (blockCount.isEmpty()) {
+      return Optional.of("no active NameNode returns its BadlyDistributedBlocks");
+    }
+    return blockCount
+        .filter(count -> !count.equals("0"))
+        .map(count -> "blockCount=" + count + " have all their replicas in one rack");
   }
 
   /** A standby has the active coordinator's verdict only once it follows the election. */

@@ -1,5 +1,6 @@
 package io.froe.cli.rolling;
 
+import org.jspecify.annotations.Nullable;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.froe.cli.admin.AdminClient;
@@ -60,7 +61,7 @@ public final class RollingCommand {
     }
 
     ReadinessCheck createCheck(List<Node> nodes, AdminClient admin) throws IOException {
-      return new ReadinessCheck(nodes, admin, settings.readSettings(), timeout);
+      return new ReadinessCheck(nodes, admin, settings.readSettings(), timeout, NodeSelection.readMinFreeBytes(directory));
     }
   }
 
@@ -141,7 +142,7 @@ public final class RollingCommand {
           role);
     }
     try (AdminClient admin = cluster.createAdminClient(nodes)) {
-      new RollingRestart(admin, cluster.createCheck(nodes, admin), restarter, cluster.timeout)
+      new RollingRestart(admin, cluster.createCheck(nodes, admin), restarter, cluster.timeout, restart.allowsOutage)
           .runPlan(plan);
     }
     System.out.printf("Restarted %d of %d nodes.%n", plan.selectedNodes().size(), nodes.size());
@@ -168,13 +169,23 @@ public final class RollingCommand {
       name = "wait",
       description =
           "Wait until every node has rejoined, every range serves and every file has its replicas.",
-      footer = "  froe rolling wait --dir site --timeout 10m")
-  void awaitCluster(@Mixin ClusterOptions cluster) throws IOException {
+      footer = "  froe rolling wait --dir site --timeout 10m datanode-0 datanode-3")
+  void awaitCluster(
+      @Mixin ClusterOptions cluster,
+      @Parameters(
+              paramLabel = "NAME",
+              arity = "0..*",
+              description = "The next step's nodes. Also wait until the cluster can spare them.")
+          String @Nullable [] nextNames)
+      throws IOException {
     List<Node> nodes = cluster.readNodes();
+    List<Node> nextStep =
+        nextNames == null ? List.of() : NodeSelection.selectNodes(nodes, List.of(nextNames));
     try (AdminClient admin = cluster.createAdminClient(nodes)) {
       ReadinessCheck readiness = cluster.createCheck(nodes, admin);
-      readiness.awaitNodes();
+      readiness.awaitNodes(nodes.stream().filter(node -> !nextStep.contains(node)).toList());
       readiness.awaitReplicas();
+      readiness.awaitRedundancy(nextStep);
     }
     System.out.println("The next step may start.");
   }

@@ -19,9 +19,10 @@ import java.util.List;
  * the restart of a node is idempotent, so an interrupted run can be repeated.
  *
  * @param timeout of each drain and each wait
+ * @param allowsOutage whether a step starts even if the other nodes cannot do its work
  */
 record RollingRestart(
-    AdminClient admin, ReadinessCheck readiness, NodeRestarter restarter, Duration timeout) {
+    AdminClient admin, ReadinessCheck readiness, NodeRestarter restarter, Duration timeout, boolean allowsOutage) {
   /**
    * The clients of a stopping server reconnect at once. Their calls would fail if the next server
    * closed its port during their handshakes.
@@ -35,12 +36,15 @@ record RollingRestart(
       System.out.println("Starting " + String.join(" ", NodeSelection.listNames(stoppedNodes)));
       ConcurrentTasks.runTasks(stoppedNodes, Duration.ZERO, restarter::restartNode);
     }
-    readiness.awaitNodes();
+    readiness.awaitNodes(/* restartedNodes= */ List.of());
     for (Role role : plan.listRoles()) {
       if (role == Role.DATANODE) {
         readiness.awaitReplicas();
       }
       for (List<Node> step : listSteps(plan, role)) {
+        if (!allowsOutage) {
+          readiness.awaitRedundancy(step);
+        }
         Stopwatch stopwatch = Stopwatch.createStarted();
         System.out.println("Restarting " + String.join(" ", NodeSelection.listNames(step)));
         if (role == Role.SERVER && plan.hasRedundancy(role)) {
@@ -48,7 +52,7 @@ record RollingRestart(
         } else {
           ConcurrentTasks.runTasks(step, Duration.ZERO, restarter::restartNode);
         }
-        readiness.awaitNodes();
+        readiness.awaitNodes(step);
         if (role == Role.DATANODE) {
           readiness.awaitReplicas();
         }

@@ -1,5 +1,8 @@
 package io.froe.cli.rolling;
 
+import io.froe.protocol.version.ProtocolVersion;
+import io.froe.runtime.ClusterVersion;
+import com.google.common.collect.Maps;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.Closer;
@@ -54,7 +57,17 @@ final class FakeCluster implements Closeable {
   final List<String> restartedNames = new CopyOnWriteArrayList<>();
   final Set<String> drainedNames = ConcurrentHashMap.newKeySet();
   final Set<String> fullNames = new HashSet<>();
+  final Set<String> retiredNames = new HashSet<>();
+  final Set<String> missingAttributes = new HashSet<>();
   final ClusterVerdict.Builder verdict = ClusterVerdict.newBuilder();
+  final CoordinatorStatus.Builder standbyStatus =
+      CoordinatorStatus.newBuilder()
+          .setName("coordinator-1")
+          .setSupportedVersions(ProtocolVersion.SUPPORTED)
+          .setFollowsCatalog(true);
+  int blockReportCount = 1;
+  Runnable restartListener = () -> {};
+  Duration waitTimeout = TIMEOUT;
 
   private final Closer closer = Closer.create();
   private final List<Node> nodes = new ArrayList<>();
@@ -62,7 +75,7 @@ final class FakeCluster implements Closeable {
 
   FakeCluster() throws IOException {
     firstPort = closer.register(PortRange.reservePorts(18)).getFirstPort();
-    verdict.getCoordinatorBuilder();
+    verdict.getCoordinatorBuilder().setClusterVersion(ClusterVersion.NEWEST);
     addNodes(Role.COORDINATOR, "coordinator", 2);
     addNodes(Role.SERVER, "server", 2);
     addNodes(Role.NAMENODE, "namenode", 1);
@@ -73,7 +86,7 @@ final class FakeCluster implements Closeable {
   void restartNodes(String selector) throws IOException {
     GrpcTransport transport = GrpcTransport.create(Settings.DEFAULTS);
     closer.register(transport::close);
-    Map<String, String> attributes = createJmxAttributes();
+    Map<String, String> attributes = Maps.filterKeys(createJmxAttributes(), name -> !missingAttributes.contains(name));
     for (Node node : nodes) {
       transport.listen(
           node.getEndpoint(),
@@ -95,12 +108,13 @@ final class FakeCluster implements Closeable {
           node -> {
             restartedNames.add(node.name());
             drainedNames.remove(node.name());
+            restartListener.run();
           };
       new RollingRestart(
               admin,
-              new ReadinessCheck(nodes, admin, Settings.DEFAULTS, TIMEOUT),
+              new ReadinessCheck(nodes, admin, Settings.DEFAULTS, waitTimeout, /* minFreeBytes= */ 1),
               restarter,
-              TIMEOUT)
+              TIMEOUT, /* allowsOutage= */ false)
           .runPlan(new RestartPlan(nodes, NodeSelection.selectNodes(nodes, List.of(selector))));
     }
   }
@@ -127,7 +141,7 @@ final class FakeCluster implements Closeable {
               "xferaddr",
               node.getEndpoint(),
               "adminState",
-              "In Service",
+              retiredNames.contains(node.name()) ? "Decommissioned" : "In Service",
               "capacity",
               CAPACITY_BYTES,
               "remaining",
@@ -147,6 +161,7 @@ final class FakeCluster implements Closeable {
         "State", "active",
         "Safemode", "",
         "Uptime", "60000",
+        "BlockReportsNumOps", Integer.toString(blockReportCount),
         "BadlyDistributedBlocks", "0",
         "LiveNodes", new Gson().toJson(liveNodes),
         "BPServiceActorInfo", new Gson().toJson(List.of(actor)));
@@ -189,7 +204,7 @@ final class FakeCluster implements Closeable {
     @Override
     public void getCoordinatorStatus(
         CoordinatorQuery request, StreamObserver<CoordinatorStatus> observer) {
-      sendResponse(CoordinatorStatus.newBuilder().setIsActive(isActive).build(), observer);
+      sendResponse(isActive ? CoordinatorStatus.newBuilder().setIsActive(true).build() : standbyStatus.build(), observer);
     }
 
     @Override

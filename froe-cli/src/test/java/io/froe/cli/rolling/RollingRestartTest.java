@@ -1,5 +1,10 @@
 package io.froe.cli.rolling;
 
+import io.froe.protocol.VersionInterval;
+import io.froe.protocol.version.ProtocolVersion;
+import io.froe.runtime.ClusterVersion;
+import java.time.Duration;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -10,10 +15,12 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("full")
 final class RollingRestartTest {
+  private static final VersionInterval PREVIOUS_VERSIONS =
+      ProtocolVersion.createInterval(ClusterVersion.PREVIOUS - 1, ClusterVersion.PREVIOUS);
+
   private FakeCluster cluster;
 
   @BeforeEach
@@ -36,29 +43,89 @@ final class RollingRestartTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/rolling-accepts-unusable-standby.md",
-      withExceptions = AssertionError.class)
   void keepsTheActiveCoordinatorWhileNoStandbyCanTakeOver() {
     cluster.verdict.addProblems(
         Problems.createProblem(ClusterProblem.Cause.NO_STANDBY_COORDINATOR, "No standby reports."));
 
-    Throwable failure = catchThrowable(() -> cluster.restartNodes("coordinator"));
-
-    assertThat(cluster.restartedNames).doesNotContain("coordinator-0");
-    assertThat(failure).isNotNull();
+    assertThat(runUntilTimeout("coordinator")).doesNotContain("coordinator-0");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/rolling-counts-full-datanode.md",
-      withExceptions = AssertionError.class)
+  void keepsTheActiveCoordinatorWhileTheStandbyDoesNotReadTheCatalog() {
+    cluster.standbyStatus.setFollowsCatalog(false);
+
+    assertThat(runUntilTimeout("coordinator-0")).isEmpty();
+  }
+
+  @Test
+  void keepsTheActiveCoordinatorWhileTheStandbyLacksTheClusterVersion() {
+    cluster.standbyStatus.clearFollowsCatalog().setSupportedVersions(PREVIOUS_VERSIONS);
+
+    assertThat(runUntilTimeout("coordinator-0")).isEmpty();
+  }
+
+  @Test
+  void acceptsAStandbyOfThePreviousReleaseBeforeFinalization() throws IOException {
+    cluster.standbyStatus.clearFollowsCatalog().setSupportedVersions(PREVIOUS_VERSIONS);
+    cluster.verdict.getCoordinatorBuilder().setClusterVersion(ClusterVersion.PREVIOUS);
+
+    cluster.restartNodes("coordinator");
+
+    assertThat(cluster.restartedNames).containsExactly("coordinator-1", "coordinator-0");
+  }
+
+  @Test
+  void restartsAnUnusableStandbyToRepairIt() throws IOException {
+    cluster.standbyStatus.setFollowsCatalog(false);
+    cluster.restartListener = () -> cluster.standbyStatus.setFollowsCatalog(true);
+
+    cluster.restartNodes("coordinator");
+
+    assertThat(cluster.restartedNames).containsExactly("coordinator-1", "coordinator-0");
+  }
+
+  @Test
   void keepsTheLastThreeWritableDataNodes() {
     cluster.fullNames.add("datanode-3");
 
-    Throwable failure = catchThrowable(() -> cluster.restartNodes("datanode-1"));
+    assertThat(runUntilTimeout("datanode-1")).isEmpty();
+  }
 
-    assertThat(cluster.restartedNames).isEmpty();
-    assertThat(failure).isNotNull();
+  @Test
+  void keepsTheLastThreeDataNodesInService() {
+    cluster.retiredNames.add("datanode-3");
+
+    assertThat(runUntilTimeout("datanode-1")).isEmpty();
+  }
+
+  @Test
+  void restartsTheFullDataNodeItself() throws IOException {
+    cluster.fullNames.add("datanode-3");
+
+    cluster.restartNodes("datanode-3");
+
+    assertThat(cluster.restartedNames).containsExactly("datanode-3");
+  }
+
+  @Test
+  void stopsNoDataNodeWhileTheBlockPlacementIsUnknown() {
+    cluster.missingAttributes.add("BadlyDistributedBlocks");
+
+    assertThat(runUntilTimeout("datanode-1")).isEmpty();
+  }
+
+  @Test
+  void stopsNoDataNodeBeforeTheFirstBlockReports() {
+    cluster.blockReportCount = 0;
+
+    assertThat(runUntilTimeout("datanode-1")).isEmpty();
+  }
+
+  /** Returns the names of the nodes that were restarted before the expected timeout. */
+  private List<String> runUntilTimeout(String selector) {
+    cluster.waitTimeout = Duration.ofMillis(500);
+    assertThat(catchThrowable(() -> cluster.restartNodes(selector)))
+        .hasMessageStartingWith("DEADLINE_EXCEEDED");
+    return cluster.restartedNames;
   }
 }

@@ -88,13 +88,16 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
   private final String coordinatorName;
   private final Supplier<Optional<AdminHandlers>> activeHandlers;
   private final Supplier<Optional<String>> takeoverFailure;
+  private final BooleanSupplier followsCatalog;
 
   public AdminService(
       Environment environment,
       Executor eventThread,
       String coordinatorName,
       Supplier<Optional<AdminHandlers>> activeHandlers,
-      Supplier<Optional<String>> takeoverFailure) {
+      Supplier<Optional<String>> takeoverFailure,
+      BooleanSupplier followsCatalog) {
+    this.followsCatalog = followsCatalog;
     this.takeoverFailure = takeoverFailure;
     queryQueue = new QueryQueue(eventThread);
     queryThread = environment.createExecutor("admin-query", 1);
@@ -112,6 +115,7 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
           CoordinatorStatus.newBuilder()
               .setName(coordinatorName)
               .setSupportedVersions(ProtocolVersion.SUPPORTED)
+              .setFollowsCatalog(followsCatalog.getAsBoolean())
               .build());
       observer.onCompleted();
     }

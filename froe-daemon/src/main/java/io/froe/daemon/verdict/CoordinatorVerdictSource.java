@@ -33,6 +33,7 @@ import java.util.stream.Stream;
 /** The evidence of a coordinator: its term, its probes and the reports of the other processes. */
 public final class CoordinatorVerdictSource implements VerdictSource {
   private static final Duration REPORT_LIFETIME = Duration.ofSeconds(5);
+  private static final Duration MAX_CATALOG_DELAY = Duration.ofSeconds(20);
 
   private record ReceivedReport(NodeReport report, long timeNanos) {}
 
@@ -118,6 +119,7 @@ public final class CoordinatorVerdictSource implements VerdictSource {
         .setIsCoordinator(true)
         .setIsDiskFull(disk.isFull())
         .setEndpoint(endpoint)
+        .setCatalogDelayMillis(coordinator.getFollowDelay().toMillis())
         .setSupportedVersions(ProtocolVersion.SUPPORTED)
         .build();
   }
@@ -235,12 +237,16 @@ public final class CoordinatorVerdictSource implements VerdictSource {
     builder.addServers(serversByName, isComplete);
     builder.addRollups(serversByName.values());
     if (isComplete && knowsOtherCoordinator && reports.stream().noneMatch(this::canTakeOver)) {
-      builder.addProblem(Cause.NO_STANDBY_COORDINATOR, "No standby reports to %s.", name);
+      builder.addProblem(Cause.NO_STANDBY_COORDINATOR, "No standby that can take over reports to %s.", name);
     }
   }
 
   private boolean canTakeOver(NodeReport report) {
+    // A fault of HDFS delays every standby, and is a problem of its own.
+    long catalogDelayMillis =
+        Math.min(report.getCatalogDelayMillis(), hdfs.getFaultlessDuration().toMillis());
     return report.getIsCoordinator()
+        && catalogDelayMillis < MAX_CATALOG_DELAY.toMillis()
         && ProtocolVersion.containsVersion(
             ProtocolVersion.resolveInterval(report.getSupportedVersions()),
             environment.getClusterVersion().getNumber());

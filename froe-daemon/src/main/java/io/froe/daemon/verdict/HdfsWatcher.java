@@ -29,12 +29,15 @@ final class HdfsWatcher {
   private volatile List<String> keptReplicaLocations = List.of();
   // The start of the first attempt after the last answer.
   private volatile long attemptNanos;
+  // The last time at which a NameNode or a DataNode was known to be unavailable.
+  private volatile long faultNanos;
 
   HdfsWatcher(Environment environment, Settings settings, HdfsFileStore fileStore) {
     logFileLength = LogWriter.computeMaxFileLength(settings);
     this.environment = environment;
     this.fileStore = fileStore;
     attemptNanos = environment.getMonotonicNanos();
+    faultNanos = attemptNanos;
   }
 
   void startPolls() {
@@ -53,6 +56,13 @@ final class HdfsWatcher {
     builder.addNameNodeSilence(getSilence(), directoryCheckValidity);
     getCurrentStatus().ifPresent(builder::addHdfsStatus);
     builder.addKeptReplicas(keptReplicaLocations);
+  }
+
+  /** Returns for how long the NameNode and all DataNodes have answered this process. */
+  Duration getFaultlessDuration() {
+    return VerdictBuilder.isPersistent(getSilence())
+        ? Duration.ZERO
+        : Duration.ofNanos(environment.getMonotonicNanos() - faultNanos);
   }
 
   private static void startPoll(Duration interval, Runnable poll) {
@@ -76,7 +86,13 @@ final class HdfsWatcher {
 
   private void pollStatus() {
     try {
-      status = Optional.of(fileStore.fetchStatus(logFileLength));
+      HdfsStatus current = fileStore.fetchStatus(logFileLength);
+      if (VerdictBuilder.isPersistent(getSilence())
+          || current.isInSafeMode()
+          || !current.deadNodes().isEmpty()) {
+        faultNanos = environment.getMonotonicNanos();
+      }
+      status = Optional.of(current);
       attemptNanos = environment.getMonotonicNanos() + POLL_INTERVAL.toNanos();
     } catch (IOException | RuntimeException e) {
       logger.debug("Cannot fetch the status of HDFS: {}", e.toString());
