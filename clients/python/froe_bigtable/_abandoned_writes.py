@@ -6,6 +6,7 @@ Otherwise the program's next read could miss a write that a later read returns.
 import asyncio
 import inspect
 import time
+import traceback
 from collections.abc import Awaitable, Callable, Collection
 from typing import Any
 
@@ -34,8 +35,26 @@ def delay_unanswered_failure(original: Callable[..., Any], *arguments: Any, **ke
         return original(*arguments, **keywords)
     except Exception as error:
         if _is_unanswered(error):
-            time.sleep(_EXPIRY_DELAY_SECONDS)
+            _sleep_uninterruptibly()
         raise
+    except BaseException as interrupt:
+        # gRPC cancels a streaming call only when its iterator is freed, which these frames prevent.
+        traceback.clear_frames(interrupt.__traceback__)
+        _sleep_uninterruptibly()
+        raise
+
+
+def _sleep_uninterruptibly() -> None:
+    """Raises the exception of a signal handler, such as `KeyboardInterrupt`, after the delay."""
+    end_seconds = time.monotonic() + _EXPIRY_DELAY_SECONDS
+    interrupt = None
+    while (remaining_seconds := end_seconds - time.monotonic()) > 0:
+        try:
+            time.sleep(remaining_seconds)
+        except BaseException as error:
+            interrupt = error
+    if interrupt:
+        raise interrupt
 
 
 async def _await_write(write: Awaitable[object]) -> object:

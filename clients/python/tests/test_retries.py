@@ -3,6 +3,7 @@
 import asyncio
 import inspect
 import os
+import signal
 import threading
 import time
 from collections.abc import Callable, Coroutine, Iterator
@@ -291,6 +292,43 @@ def test_generated_client_delays_a_failure(service: FailingService) -> None:
         client.mutate_row(ENTRY_FIELDS, retry=None)
 
     assert time.monotonic() - start_seconds > MIN_DELAY_SECONDS
+
+
+@pytest.mark.parametrize("method", ["row", "classic_batch", "data_batch"])
+def test_delays_a_keyboard_interrupt(
+    service: FailingService, classic_table: Any, method: str
+) -> None:
+    if method == "data_batch" and not hasattr(data, "Table"):
+        pytest.skip("the synchronous data client exists since release 2.28")
+    service.is_silent = True
+    rows = create_classic_rows(classic_table)
+    interrupt_times: list[float] = []
+
+    def write_data_batch() -> None:
+        client = vars(data)["BigtableDataClient"](**service.client_options)
+        client.get_table("i", "t").bulk_mutate_rows([ENTRY])
+
+    write: Callable[[], object] = {
+        "row": lambda: classic_table._instance._client.table_data_client.mutate_row(ENTRY_FIELDS),
+        "classic_batch": lambda: classic_table.mutate_rows(rows),
+        "data_batch": write_data_batch,
+    }[method]
+
+    def send_interrupt() -> None:
+        service.silent_call_start.wait()
+        interrupt_times.append(time.monotonic())
+        signal.raise_signal(signal.SIGINT)
+
+    previous_handler = signal.signal(signal.SIGINT, signal.default_int_handler)
+    threading.Thread(target=send_interrupt, daemon=True).start()
+    try:
+        with pytest.raises(KeyboardInterrupt) as interrupt:
+            write()
+    finally:
+        signal.signal(signal.SIGINT, previous_handler)
+
+    assert time.monotonic() - interrupt_times[0] > MIN_DELAY_SECONDS
+    assert service.silent_call_end.wait(timeout=30), f"{interrupt} keeps the call open"
 
 
 @pytest.mark.parametrize("is_bulk", [False, True])
