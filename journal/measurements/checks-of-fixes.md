@@ -21,7 +21,7 @@ No check has tried 2f6dfcb5, the fixes for [a running rejoin](../bugs/copy-prece
 |---|---|
 | Recovery | One run of the stalled standby's case seemed not to heal in 60 s. The verdict can show an old takeover error, says that a NameNode outage stops requests after 20 s, and can be `critical` for a move beside a disconnected server |
 | HDFS | `HealthMonitor`'s trial file avoids no refusing DataNode |
-| Clients | A `KeyboardInterrupt` skips the Python package's delay. Evictions from `ArrivalTimes` may defer a slow client without a conflict. A relay counts 64 KB for any unary response |
+| Clients | Evictions from `ArrivalTimes` may defer a slow client without a conflict. |
 | SQL | `TO_HEX`, `TO_BASE64` and casts count their result after its allocation. Isolation names a query by its text alone, and does not cover the receiving server |
 | Collectors | 16 concurrent `/api/v1/series` calls for 50,000 series all got 503. A write whose postings fit `collector-requests` alone, but not beside its own body, may get 503 forever |
 | Change streams | After a corrected jump of the clocks by 3 days, new changes still had commit times 3 days ahead |

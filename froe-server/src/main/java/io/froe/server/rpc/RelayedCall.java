@@ -34,6 +34,9 @@ final class RelayedCall<Q, R> {
   /** Held while the owner may send responses, so that an idle stream takes little memory. */
   private final MemoryReservation windowMemory;
 
+  /** For a response beyond the buffer and the window. Held until the caller has received it. */
+  private final MemoryReservation responseMemory;
+
   private final SynchronizationContext callContext =
       new SynchronizationContext((thread, failure) -> failCall(failure));
   private final Flow requests;
@@ -52,6 +55,7 @@ final class RelayedCall<Q, R> {
     this.budget = budget;
     memory = new MemoryReservation(budget);
     windowMemory = new MemoryReservation(budget);
+    responseMemory = new MemoryReservation(budget);
     // The client side of a call with one request never reports that it is ready.
     boolean hasOneRequest = incoming.getMethodDescriptor().getType().clientSendsOneMessage();
     boolean hasOneResponse = incoming.getMethodDescriptor().getType().serverSendsOneMessage();
@@ -84,6 +88,26 @@ final class RelayedCall<Q, R> {
       outgoing.sendMessage(request);
       requests.requestNext();
     }
+  }
+
+  private void sendResponse(R response) {
+    // Half of the budget admits a response of any size, but only one at a time.
+    long byteCount =
+        Math.min(((MessageLite) response).getSerializedSize(), budget.getMaxBytes() / 2)
+            - Math.max(BUFFER_BYTES, windowMemory.getReservedBytes())
+            - responseMemory.getReservedBytes();
+    if (byteCount > 0
+        && incoming.getMethodDescriptor().getType().clientSendsOneMessage()
+        && !responseMemory.tryAddBytes(byteCount)) {
+      // The owner has executed the request, so this is no refusal.
+      closeCalls(
+          Status.UNAVAILABLE.withDescription("relayed responses exceed " + budget), new Metadata());
+      return;
+    }
+    incoming.sendMessage(response);
+    unansweredCount--;
+    releaseWindowIfIdle();
+    responses.requestNext();
   }
 
   private long getWindowBytes() {
@@ -182,6 +206,7 @@ final class RelayedCall<Q, R> {
     @Override
     public void onCancel() {
       runEvent(RelayedCall.this::endOutgoingCall);
+      callContext.execute(responseMemory::close);
     }
 
     /** A limiter or the admission may have closed the incoming call. */
@@ -199,13 +224,7 @@ final class RelayedCall<Q, R> {
 
     @Override
     public void onMessage(R response) {
-      runEvent(
-          () -> {
-            incoming.sendMessage(response);
-            unansweredCount--;
-            releaseWindowIfIdle();
-            responses.requestNext();
-          });
+      runEvent(() -> sendResponse(response));
     }
 
     @Override
