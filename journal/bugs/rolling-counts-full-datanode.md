@@ -1,13 +1,17 @@
-# `rolling restart` stops one of the last three writable DataNodes
+# `rolling restart` stopped one of the last three writable DataNodes
 
-**State.** Open. No fix has been tried.
+**Found by.** An independent check of the operator's tools, and a review.
 
-**Found by.** An independent check of the operator's tools.
+**Symptom.** One of four DataNodes was full or retired. The command stopped another without `--allow-outage`, and no log could be synced until it returned.
 
-**Symptom.** One of four DataNodes is full or retired. The command stops another without `--allow-outage`, and no log can be synced until it returns.
+**Cause.** `RestartPlan.hasRedundancy` counts configuration files. `ReadinessCheck` never asked how many DataNodes accept writes.
 
-**Cause.** `RestartPlan.hasRedundancy` counts configuration files. `ReadinessCheck` never asks how many DataNodes accept writes.
+By reading, two more checks could pass without evidence. A failed read of `BadlyDistributedBlocks` counted as zero. And a DataNode's `LastBlockReport` counts from its start until its first report.
 
-**Possible fix.** Before each step, require three DataNodes outside it that are in service and have room.
+**Fix.** Before each step, the active NameNode must list three other DataNodes that are in service, have just sent a heartbeat, and have room for a data block and a log file. A missing attribute fails its check. A DataNode's `BlockReportsNumOps` must have reached the number of NameNodes.
 
-**Test.** `RollingRestartTest.keepsTheLastThreeWritableDataNodes` is expected to fail.
+**Test.** `RollingRestartTest.keepsTheLastThree*`, `restartsTheFullDataNodeItself` and `stopsNoDataNode*`.
+
+**Cost.** Reasoned: Hadoop caches that counter for about 10 s, which can prolong a DataNode's step.
+
+**Limit.** The counter includes failed reports, and does not tell the NameNodes apart.

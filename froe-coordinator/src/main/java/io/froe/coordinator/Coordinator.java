@@ -199,7 +199,8 @@ public final class Coordinator {
                     eventThread,
                     RuntimeSettings.getNodeName(settings),
                     () -> activeTerm.map(ActiveTerm::admin),
-                    () -> getTakeoverFailure().map(Coordinator::describeTakeoverFailure), this::followsCatalog)
+                    () -> getTakeoverFailure().map(Coordinator::describeTakeoverFailure),
+                    this::followsCatalog)
                 .bindService(),
             new HealthViewService(() -> activeTerm.map(ActiveTerm::health)).bindService(),
             process.splitQueue().getService()));

@@ -1,14 +1,14 @@
 package io.froe.cli.rolling;
 
-import io.froe.log.write.LogWriter;
-import io.froe.hdfs.client.HdfsSettings;
-import com.google.common.primitives.Longs;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.io.MoreFiles;
+import com.google.common.primitives.Longs;
 import io.froe.cli.cluster.Node;
 import io.froe.daemon.config.ConfigFiles;
 import io.froe.daemon.config.Role;
+import io.froe.hdfs.client.HdfsSettings;
+import io.froe.log.write.LogWriter;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import java.io.IOException;

@@ -1,10 +1,5 @@
 package io.froe.cli.rolling;
 
-import io.froe.protocol.version.ProtocolVersion;
-import io.froe.protocol.CoordinatorStatus;
-import io.froe.runtime.filestore.FileStore;
-import java.util.function.Supplier;
-import java.util.ArrayList;
 import com.google.common.base.Stopwatch;
 import com.google.common.net.HostAndPort;
 import com.google.gson.JsonElement;
@@ -22,18 +17,23 @@ import io.froe.hdfs.client.HdfsFileStore;
 import io.froe.hdfs.journalnode.JournalNodeClient;
 import io.froe.protocol.ClusterProblem;
 import io.froe.protocol.ClusterVerdict;
+import io.froe.protocol.CoordinatorStatus;
 import io.froe.protocol.NodeHealth;
 import io.froe.protocol.ServerStatus;
+import io.froe.protocol.version.ProtocolVersion;
 import io.froe.runtime.Settings;
+import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.process.Polling;
 import io.froe.runtime.process.Ports;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 
@@ -57,7 +57,8 @@ final class ReadinessCheck {
   private final Configuration hadoopConfiguration;
 
   /** {@code timeout} bounds each wait. A DataNode below {@code minFreeBytes} counts as full. */
-  ReadinessCheck(List<Node> nodes, AdminClient admin, Settings settings, Duration timeout, long minFreeBytes)
+  ReadinessCheck(
+      List<Node> nodes, AdminClient admin, Settings settings, Duration timeout, long minFreeBytes)
       throws IOException {
     this.nodes = nodes;
     this.admin = admin;
@@ -130,14 +131,14 @@ final class ReadinessCheck {
   }
 
   private Optional<String> findUnreadyReason() {
-      return checkNodes(Role.ZOOKEEPER, ReadinessCheck::checkZooKeeper)
-          .or(() -> checkNodes(Role.JOURNALNODE, this::checkJournalNode))
-          .or(() -> probe.findUnreadyReason(nodes))
-          .or(() -> checkNodes(Role.NAMENODE, this::checkNameNode))
-          .or(() -> checkNodes(Role.DATANODE, this::checkBlockReportCount))
-          .or(this::checkBlockPlacement)
-          .or(() -> checkNodes(Role.COORDINATOR, this::checkCoordinator))
-          .or(this::checkServerEvictions);
+    return checkNodes(Role.ZOOKEEPER, ReadinessCheck::checkZooKeeper)
+        .or(() -> checkNodes(Role.JOURNALNODE, this::checkJournalNode))
+        .or(() -> probe.findUnreadyReason(nodes))
+        .or(() -> checkNodes(Role.NAMENODE, this::checkNameNode))
+        .or(() -> checkNodes(Role.DATANODE, this::checkBlockReportCount))
+        .or(this::checkBlockPlacement)
+        .or(() -> checkNodes(Role.COORDINATOR, this::checkCoordinator))
+        .or(this::checkServerEvictions);
   }
 
   private Optional<String> checkRemainingDataNodes(List<Node> step) {
@@ -290,11 +291,15 @@ final class ReadinessCheck {
     if (streamNodes(Role.NAMENODE).findAny().isEmpty()) {
       return Optional.empty();
     }
-    Optional<String> blockCount = probe.findActiveNameNode(nodes).flatMap(nameNode -> jmxClient
-        .readAttribute(
-            nameNode,
-            "Hadoop:service=NameNode,name=ReplicatedBlocksState",
-            "BadlyDistributedBlocks"));
+    Optional<String> blockCount =
+        probe
+            .findActiveNameNode(nodes)
+            .flatMap(
+                nameNode ->
+                    jmxClient.readAttribute(
+                        nameNode,
+                        "Hadoop:service=NameNode,name=ReplicatedBlocksState",
+                        "BadlyDistributedBlocks"));
     if (blockCount.isEmpty()) {
       return Optional.of("no active NameNode returns its BadlyDistributedBlocks");
     }

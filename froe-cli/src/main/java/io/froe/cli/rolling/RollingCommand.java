@@ -1,6 +1,5 @@
 package io.froe.cli.rolling;
 
-import org.jspecify.annotations.Nullable;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.froe.cli.admin.AdminClient;
@@ -15,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -61,7 +61,12 @@ public final class RollingCommand {
     }
 
     ReadinessCheck createCheck(List<Node> nodes, AdminClient admin) throws IOException {
-      return new ReadinessCheck(nodes, admin, settings.readSettings(), timeout, NodeSelection.readMinFreeBytes(directory));
+      return new ReadinessCheck(
+          nodes,
+          admin,
+          settings.readSettings(),
+          timeout,
+          NodeSelection.readMinFreeBytes(directory));
     }
   }
 
@@ -142,7 +147,12 @@ public final class RollingCommand {
           role);
     }
     try (AdminClient admin = cluster.createAdminClient(nodes)) {
-      new RollingRestart(admin, cluster.createCheck(nodes, admin), restarter, cluster.timeout, restart.allowsOutage)
+      new RollingRestart(
+              admin,
+              cluster.createCheck(nodes, admin),
+              restarter,
+              cluster.timeout,
+              restart.allowsOutage)
           .runPlan(plan);
     }
     System.out.printf("Restarted %d of %d nodes.%n", plan.selectedNodes().size(), nodes.size());

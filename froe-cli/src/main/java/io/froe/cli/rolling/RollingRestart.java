@@ -22,7 +22,11 @@ import java.util.List;
  * @param allowsOutage whether a step starts even if the other nodes cannot do its work
  */
 record RollingRestart(
-    AdminClient admin, ReadinessCheck readiness, NodeRestarter restarter, Duration timeout, boolean allowsOutage) {
+    AdminClient admin,
+    ReadinessCheck readiness,
+    NodeRestarter restarter,
+    Duration timeout,
+    boolean allowsOutage) {
   /**
    * The clients of a stopping server reconnect at once. Their calls would fail if the next server
    * closed its port during their handshakes.

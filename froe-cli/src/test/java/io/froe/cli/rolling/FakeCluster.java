@@ -1,10 +1,8 @@
 package io.froe.cli.rolling;
 
-import io.froe.protocol.version.ProtocolVersion;
-import io.froe.runtime.ClusterVersion;
-import com.google.common.collect.Maps;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Maps;
 import com.google.common.io.Closer;
 import com.google.common.net.InetAddresses;
 import com.google.gson.Gson;
@@ -26,7 +24,9 @@ import io.froe.protocol.ServerQuery;
 import io.froe.protocol.ServerState;
 import io.froe.protocol.VerdictQuery;
 import io.froe.protocol.VerdictServiceGrpc;
+import io.froe.protocol.version.ProtocolVersion;
 import io.froe.rpc.server.GrpcTransport;
+import io.froe.runtime.ClusterVersion;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
 import io.froe.runtime.process.PortRange;
@@ -86,7 +86,8 @@ final class FakeCluster implements Closeable {
   void restartNodes(String selector) throws IOException {
     GrpcTransport transport = GrpcTransport.create(Settings.DEFAULTS);
     closer.register(transport::close);
-    Map<String, String> attributes = Maps.filterKeys(createJmxAttributes(), name -> !missingAttributes.contains(name));
+    Map<String, String> attributes =
+        Maps.filterKeys(createJmxAttributes(), name -> !missingAttributes.contains(name));
     for (Node node : nodes) {
       transport.listen(
           node.getEndpoint(),
@@ -112,9 +113,11 @@ final class FakeCluster implements Closeable {
           };
       new RollingRestart(
               admin,
-              new ReadinessCheck(nodes, admin, Settings.DEFAULTS, waitTimeout, /* minFreeBytes= */ 1),
+              new ReadinessCheck(
+                  nodes, admin, Settings.DEFAULTS, waitTimeout, /* minFreeBytes= */ 1),
               restarter,
-              TIMEOUT, /* allowsOutage= */ false)
+              TIMEOUT,
+              /* allowsOutage= */ false)
           .runPlan(new RestartPlan(nodes, NodeSelection.selectNodes(nodes, List.of(selector))));
     }
   }
@@ -204,7 +207,11 @@ final class FakeCluster implements Closeable {
     @Override
     public void getCoordinatorStatus(
         CoordinatorQuery request, StreamObserver<CoordinatorStatus> observer) {
-      sendResponse(isActive ? CoordinatorStatus.newBuilder().setIsActive(true).build() : standbyStatus.build(), observer);
+      sendResponse(
+          isActive
+              ? CoordinatorStatus.newBuilder().setIsActive(true).build()
+              : standbyStatus.build(),
+          observer);
     }
 
     @Override

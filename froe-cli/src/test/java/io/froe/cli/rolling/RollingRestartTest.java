@@ -1,16 +1,16 @@
 package io.froe.cli.rolling;
 
-import io.froe.protocol.VersionInterval;
-import io.froe.protocol.version.ProtocolVersion;
-import io.froe.runtime.ClusterVersion;
-import java.time.Duration;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.froe.daemon.verdict.Problems;
 import io.froe.protocol.ClusterProblem;
+import io.froe.protocol.VersionInterval;
+import io.froe.protocol.version.ProtocolVersion;
+import io.froe.runtime.ClusterVersion;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;

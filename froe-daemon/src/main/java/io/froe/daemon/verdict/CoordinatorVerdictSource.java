@@ -237,7 +237,8 @@ public final class CoordinatorVerdictSource implements VerdictSource {
     builder.addServers(serversByName, isComplete);
     builder.addRollups(serversByName.values());
     if (isComplete && knowsOtherCoordinator && reports.stream().noneMatch(this::canTakeOver)) {
-      builder.addProblem(Cause.NO_STANDBY_COORDINATOR, "No standby that can take over reports to %s.", name);
+      builder.addProblem(
+          Cause.NO_STANDBY_COORDINATOR, "No standby that can take over reports to %s.", name);
     }
   }
 

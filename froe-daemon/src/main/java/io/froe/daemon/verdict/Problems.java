@@ -110,7 +110,8 @@ public final class Problems {
           "Start the ZooKeeper server again, with an empty directory if need be.";
       case DATANODE_DOWN ->
           "Start the DataNode again, with its disk or an empty one, or retire it.";
-      case NO_STANDBY_COORDINATOR -> "Start the other coordinator again, or read its messages if it runs.";
+      case NO_STANDBY_COORDINATOR ->
+          "Start the other coordinator again, or read its messages if it runs.";
       case SERVER_DOWN -> "Start the server again.";
       case NODE_EVICTED ->
           "Check the machine's disks, processors and network. It returns once it passes its "
