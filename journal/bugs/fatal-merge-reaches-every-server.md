@@ -8,8 +8,10 @@
 
 **Fix.** A server reports a query once it has reserved 8 MiB or computed 4 million steps, and waits up to 200 ms for the answer, which lists the isolated queries. The coordinator applies the policy of other requests to these reports.
 
+The record was first in the coordinator's memory, so each takeover allowed two more deaths. It is now in the catalog, as a `WorkFailuresChanged` for the range 0 and a field of the snapshot's header.
+
 **Test.** `QueryRetryTest.serversRefuseAQueryThatEndedTwoOfThem`.
 
-**Cost.** Reasoned: one round trip to the coordinator for each such query. `WorkReportResponse` has a new field, which is set only after finalization. Until then no merge is isolated.
+**Cost.** Reasoned: one round trip to the coordinator for each such query. That record and the new field of `WorkReportResponse` are used only after finalization. Until then no merge is isolated.
 
-**Limits.** The record is in the coordinator's memory, so a takeover allows two more deaths. A retry that arrives before the second server is fenced still runs. A query that ends its server below both amounts is not tracked, and neither is an unconditional write or a collector's request.
+**Limits.** A retry that arrives before the second server is fenced still runs. A query that ends its server below both amounts is not tracked. [Writes](fatal-write-reaches-every-owner.md) have their own threshold.

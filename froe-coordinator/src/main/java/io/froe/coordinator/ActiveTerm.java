@@ -133,7 +133,7 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, HealthMoni
             barrier,
             maintenance)
         .forEach(catalog::addListener);
-    List.of(deliveries, publisher, loads, failureTimes, pool, operations, barrier, health)
+    List.of(deliveries, publisher, loads, failureTimes, pool, operations, barrier, health, isolator)
         .forEach(sessions::addListener);
     recoveries.addLeaseExpiryListener(barrier::markLeaseExpired);
     health.addKillListener(isolator::recordKill);

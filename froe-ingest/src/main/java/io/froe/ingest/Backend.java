@@ -11,6 +11,7 @@ import io.froe.runtime.ClusterClock;
 import io.froe.runtime.Environment;
 import io.froe.runtime.memory.MemoryPool;
 import io.froe.server.TableServer;
+import io.froe.storage.range.context.WorkTracker;
 import java.util.List;
 
 /** What all requests of one server share. */
@@ -19,7 +20,8 @@ record Backend(
     MetricStore store,
     RoutingTable routingTable,
     MemoryPool memory,
-    ClusterClock clock) {
+    ClusterClock clock,
+    WorkTracker workTracker) {
 
   static Backend create(Environment environment, TableServer.DataAccess access) {
     return new Backend(
@@ -32,7 +34,8 @@ record Backend(
             access.isTableSuspended()),
         access.dispatcher().getRoutingTable(),
         access.memory(),
-        access.clock());
+        access.clock(),
+        access.workTracker());
   }
 
   List<String> listMetricsTables() {

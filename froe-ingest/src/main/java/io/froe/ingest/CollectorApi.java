@@ -113,6 +113,7 @@ public final class CollectorApi {
         .receiveBody()
         .thenCompose(unused -> Environment.submitTask(threads, task))
         .thenCompose(response -> response)
+        .whenComplete((response, failure) -> request.endAttempt(/* isSuccess= */ failure == null))
         .exceptionally(failure -> protocol.describeFailure(failure, request.isJson()))
         .thenApply(
             response -> {

@@ -8,19 +8,23 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.Message;
 import io.froe.client.status.FroeException;
 import io.froe.metrics.MetricReader;
+import io.froe.protocol.RangeWork;
 import io.froe.rpc.server.http.Exchange;
 import io.froe.rpc.server.http.HttpFailure;
 import io.froe.runtime.memory.MemoryUse;
 import io.froe.server.api.admission.ParsedSize;
+import io.froe.storage.range.context.WorkTracker;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One request, and the memory that it holds until its response is sent. */
 final class CollectorRequest {
@@ -30,12 +34,16 @@ final class CollectorRequest {
   private static final String TABLE_HEADER = "X-Froe-Table";
   private static final int MAX_FORM_BYTES = 1 << 20;
 
+  /** From this size of its decompressed body, the request is a suspect if this server dies. */
+  private static final int COSTLY_BYTES = 1 << 20;
+
   final Backend backend;
   final Protocol protocol;
   final Exchange exchange;
   final Executor threads;
   final RequestMemory memory;
   final RequestBody body;
+  private volatile WorkTracker.@Nullable Attempt attempt;
 
   CollectorRequest(Backend backend, Protocol protocol, Exchange exchange, Executor threads) {
     this.threads = threads;
@@ -48,8 +56,40 @@ final class CollectorRequest {
             backend
                 .memory()
                 .getBudget(protocol.isRead() ? MemoryUse.QUERIES : MemoryUse.COLLECTOR_REQUESTS));
-    body = new RequestBody(exchange, memory, backend.memory().getPlan());
+    body = new RequestBody(exchange, memory, backend.memory().getPlan(), this::trackIfCostly);
     exchange.addCompletionListener(memory::releaseAll);
+  }
+
+  /** A success clears the request's failures. */
+  void endAttempt(boolean isSuccess) {
+    WorkTracker.Attempt tracked = attempt;
+    if (tracked != null) {
+      tracked.endAttempt(isSuccess);
+    }
+  }
+
+  /** Refuses an isolated request with 503, so that the collector keeps its samples. */
+  private void trackIfCostly(RequestBody.Content content) {
+    if (content.length() < COSTLY_BYTES || attempt != null) {
+      return;
+    }
+    RangeWork work =
+        WorkTracker.createWork(
+            RangeWork.Kind.REQUEST,
+            "protocol=%s hash=%s"
+                .formatted(
+                    protocol,
+                    Hashing.farmHashFingerprint64()
+                        .hashBytes(content.array(), 0, content.length())));
+    attempt = backend.workTracker().startMerge(work);
+    if (!backend.workTracker().admitMerge(work)) {
+      throw new HttpFailure(
+          HTTP_UNAVAILABLE,
+          "the request with "
+              + work.getDetail()
+              + " is isolated, because successive servers died while it ran; see `froe admin release`");
+    }
+    backend.environment().reachProbe("ingest.request-tracked");
   }
 
   long computeDeadline() {

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.xerial.snappy.Snappy;
 
@@ -35,13 +36,16 @@ final class RequestBody {
   private final Exchange exchange;
   private final RequestMemory memory;
   private final int maxBytes;
+  private final Consumer<Content> contentListener;
   private byte[] content = new byte[0];
   private int length;
 
   /** 0 for a chunked body. */
   private long declaredLength;
 
-  RequestBody(Exchange exchange, RequestMemory memory, MemoryPlan plan) {
+  RequestBody(
+      Exchange exchange, RequestMemory memory, MemoryPlan plan, Consumer<Content> contentListener) {
+    this.contentListener = contentListener;
     this.exchange = exchange;
     this.memory = memory;
     maxBytes = (int) Math.min(MAX_BYTES, plan.getMaxRequestBytes());
@@ -61,6 +65,12 @@ final class RequestBody {
 
   /** Decompresses the body by its Content-Encoding, or else by {@code defaultEncoding}. */
   Content decodeContent(String defaultEncoding) {
+    Content decoded = decompressContent(defaultEncoding);
+    contentListener.accept(decoded);
+    return decoded;
+  }
+
+  private Content decompressContent(String defaultEncoding) {
     String header = Ascii.toLowerCase(exchange.getHeader("Content-Encoding"));
     String encoding = header.isEmpty() ? defaultEncoding : header;
     try {

@@ -48,6 +48,7 @@ import io.froe.server.rollup.HostedTargetRange;
 import io.froe.server.routing.RelayTree;
 import io.froe.server.standby.StandbyHosting;
 import io.froe.storage.range.context.RangeContext;
+import io.froe.storage.range.context.WorkTracker;
 import io.froe.storage.sstable.BlockCache;
 import io.froe.storage.standby.StandbyStore;
 import io.froe.transport.Transport;
@@ -94,7 +95,8 @@ public final class TableServer {
       Dispatcher dispatcher,
       MemoryPool memory,
       ClusterClock clock,
-      Predicate<String> isTableSuspended) {}
+      Predicate<String> isTableSuspended,
+      WorkTracker workTracker) {}
 
   private record Incarnation(long id, LogWriter log) {}
 
@@ -350,7 +352,8 @@ public final class TableServer {
             dataApi.getReservedDispatcher(),
             context.getMemoryPool(),
             context.getClock(),
-            name -> context.getSuspendedTableNames().contains(name)));
+            name -> context.getSuspendedTableNames().contains(name),
+            context.getWorkTracker()));
     IndexRepairer.start(
         environment,
         dataApi.getReservedDispatcher(),

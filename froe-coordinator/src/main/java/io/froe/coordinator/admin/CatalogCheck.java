@@ -15,6 +15,7 @@ import io.froe.protocol.FileId;
 import io.froe.protocol.LogExtent;
 import io.froe.protocol.RangeDescriptor;
 import io.froe.protocol.ServerSnapshot;
+import io.froe.protocol.WorkFailure;
 import io.froe.runtime.Environment;
 import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
@@ -59,6 +60,7 @@ final class CatalogCheck {
     CatalogCheck check = new CatalogCheck(fileStore);
     check.checkKeyCoverage(snapshot.ranges());
     snapshot.ranges().forEach(check::checkIsolation);
+    snapshot.header().getMergeFailuresList().forEach(check::checkMergeIsolation);
     check.checkDataFiles(snapshot.listAllRanges());
     for (ServerSnapshot server : snapshot.servers()) {
       check.checkSealedLog(server);
@@ -72,6 +74,13 @@ final class CatalogCheck {
           new Problem(
               "range=" + range.getId() + ": " + WorkFailures.describeIsolation(range),
               catalog -> true));
+    }
+  }
+
+  private void checkMergeIsolation(WorkFailure failure) {
+    if (failure.getIsolation() == WorkFailure.Isolation.UNTIL_RELEASED) {
+      problems.add(
+          new Problem("all servers: " + WorkFailures.describeFailure(failure), catalog -> true));
     }
   }
 

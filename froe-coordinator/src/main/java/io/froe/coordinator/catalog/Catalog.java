@@ -14,6 +14,7 @@ import io.froe.protocol.ReplicationReport;
 import io.froe.protocol.ServerSnapshot;
 import io.froe.protocol.SnapshotHeader;
 import io.froe.protocol.TableDescriptor;
+import io.froe.protocol.WorkFailure;
 import io.froe.protocol.version.PreviousSchema;
 import io.froe.runtime.ClusterVersion;
 import io.froe.storage.change.ChangeHistories;
@@ -78,6 +79,7 @@ public final class Catalog {
   long retentionTimeMicros;
   ClockJump clockJump;
   long routeBytes;
+  List<WorkFailure> mergeFailures;
 
   public Catalog(CatalogSnapshot snapshot) {
     SnapshotHeader header = snapshot.header();
@@ -91,6 +93,7 @@ public final class Catalog {
     finalizedVersion = header.getClusterVersion();
     retentionTimeMicros = header.getRetentionTimeMicros();
     clockJump = header.getClockJump();
+    mergeFailures = header.getMergeFailuresList();
     header.getTableDeletionsList().forEach(tableDeletions::addDeletion);
     routingHistory = new RoutingHistory(this, header.getRoutingIndex());
     allocatedIncarnations.addAll(header.getAllocatedIncarnationsList());
@@ -134,6 +137,7 @@ public final class Catalog {
             .setExpectedServerCount(expectedServerCount)
             .setClusterVersion(finalizedVersion)
             .setRetentionTimeMicros(retentionTimeMicros)
+            .addAllMergeFailures(mergeFailures)
             .addAllTableDeletions(tableDeletions.listDeletions())
             .setRoutingIndex(routingHistory.getLastChangeIndex())
             .addAllAllocatedIncarnations(allocatedIncarnations);
@@ -190,6 +194,11 @@ public final class Catalog {
             getTables().stream().map(CatalogTable::getDescriptor),
             getServers().stream().map(CatalogServer::createSnapshot))
         .anyMatch(message -> !PreviousSchema.findNewFields(message).isEmpty());
+  }
+
+  /** Returns the failures of the work that belongs to no range. */
+  public List<WorkFailure> getMergeFailures() {
+    return mergeFailures;
   }
 
   public RoutingHistory getRoutingHistory() {

@@ -322,6 +322,10 @@ final class RecordApplier {
   }
 
   private void changeWorkFailures(WorkFailuresChanged change) {
+    if (change.getRangeId() == 0) {
+      catalog.mergeFailures = change.getFailuresList();
+      return;
+    }
     RangeDescriptor range = catalog.getRange(change.getRangeId());
     RangeDescriptor changed =
         range.toBuilder().clearWorkFailures().addAllWorkFailures(change.getFailuresList()).build();

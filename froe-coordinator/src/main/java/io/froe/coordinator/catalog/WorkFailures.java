@@ -51,7 +51,7 @@ public final class WorkFailures {
         .collect(Collectors.joining("; "));
   }
 
-  private static String describeFailure(WorkFailure failure) {
+  public static String describeFailure(WorkFailure failure) {
     return String.format(
         "work=%s is isolated %s: deathCount=%d successive owners died while it ran%s",
         (failure.getWork().getKind() + " " + failure.getWork().getDetail()).strip(),

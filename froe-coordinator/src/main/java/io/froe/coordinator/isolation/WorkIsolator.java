@@ -10,8 +10,11 @@ import io.froe.coordinator.catalog.CatalogServer;
 import io.froe.coordinator.catalog.CatalogTable;
 import io.froe.coordinator.catalog.TableDecisions;
 import io.froe.coordinator.catalog.WorkFailures;
+import io.froe.coordinator.session.ServerSession;
+import io.froe.coordinator.session.SessionListener;
 import io.froe.coordinator.store.CatalogLog;
 import io.froe.protocol.CatalogRecord;
+import io.froe.protocol.Heartbeat;
 import io.froe.protocol.RangeDescriptor;
 import io.froe.protocol.RangeSelection;
 import io.froe.protocol.ReleaseReport;
@@ -22,7 +25,6 @@ import io.froe.protocol.WorkReport;
 import io.froe.runtime.Environment;
 import io.froe.storage.range.context.WorkTracker;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -37,7 +39,7 @@ import org.slf4j.LoggerFactory;
  * Records in the catalog which work was running when a server was fenced, and ends isolations.
  * Servers and assigners act on those records. Confined to the event loop.
  */
-public final class WorkIsolator implements CatalogListener {
+public final class WorkIsolator implements CatalogListener, SessionListener {
   private static final Logger logger = LoggerFactory.getLogger(WorkIsolator.class);
 
   /** More kills of one range's owners count, because a memory monitor may be reacting to it. */
@@ -54,9 +56,8 @@ public final class WorkIsolator implements CatalogListener {
   private final Map<Long, ReceivedReport> reportsByIncarnation = new HashMap<>();
   private final Set<Long> killedIncarnations = new HashSet<>();
   private final Multiset<Long> recentKillsByRangeId = HashMultiset.create();
-
-  /** The merge of a query belongs to no range, so its failures are not in the catalog. */
-  private final List<WorkFailure> mergeFailures = new ArrayList<>();
+  private final Map<Long, Long> heartbeatNanosByIncarnation = new HashMap<>();
+  private final MergeIsolator merges;
 
   /** {@code assignmentSender} sends a changed descriptor to the range's owner, if it has one. */
   public WorkIsolator(
@@ -65,10 +66,12 @@ public final class WorkIsolator implements CatalogListener {
     this.log = log;
     this.assignmentSender = assignmentSender;
     catalog = log.getCatalog();
+    merges = new MergeIsolator(environment, log);
   }
 
   /** Takes over temporary isolations. Those of ranges end now: a second delay could exceed P4. */
   public void resumeIsolations() {
+    merges.resumeIsolations();
     for (RangeDescriptor range : catalog.getRangesWithWorkFailures()) {
       for (WorkFailure failure : range.getWorkFailuresList()) {
         scheduleExpiry(
@@ -89,7 +92,7 @@ public final class WorkIsolator implements CatalogListener {
         report.getIncarnation(), new ReceivedReport(report, environment.getMonotonicNanos()));
     for (WorkAttempt attempt : report.getCompletedList()) {
       if (attempt.getEpoch() == WorkTracker.MERGE_EPOCH) {
-        mergeFailures.removeIf(failure -> failure.getWork().equals(attempt.getWork()));
+        merges.recordSuccess(attempt.getWork());
       }
       RangeDescriptor range = catalog.findRange(attempt.getRangeId());
       if (range != null && range.getEpoch() == attempt.getEpoch()) {
@@ -103,7 +106,7 @@ public final class WorkIsolator implements CatalogListener {
   }
 
   public List<WorkFailure> getMergeFailures() {
-    return environment.getClusterVersion().isFinalized() ? List.copyOf(mergeFailures) : List.of();
+    return catalog.getMergeFailures();
   }
 
   /**
@@ -120,10 +123,7 @@ public final class WorkIsolator implements CatalogListener {
             range, range.getWorkFailuresList().stream().map(WorkIsolator::clearIsolation).toList());
       }
     }
-    mergeFailures.stream()
-        .filter(WorkFailures::isIsolated)
-        .forEach(failure -> report.addIsolations("merge: " + failure.getWork().getDetail()));
-    mergeFailures.replaceAll(WorkIsolator::clearIsolation);
+    merges.releaseAll(report);
     return report.build();
   }
 
@@ -131,6 +131,13 @@ public final class WorkIsolator implements CatalogListener {
   public void recordKill(long incarnation) {
     if (reportsByIncarnation.containsKey(incarnation)) {
       killedIncarnations.add(incarnation);
+    }
+  }
+
+  @Override
+  public void onHeartbeat(ServerSession session, Heartbeat heartbeat) {
+    if (reportsByIncarnation.containsKey(session.getIncarnation())) {
+      heartbeatNanosByIncarnation.put(session.getIncarnation(), environment.getMonotonicNanos());
     }
   }
 
@@ -147,6 +154,7 @@ public final class WorkIsolator implements CatalogListener {
       return;
     }
     boolean isKilled = killedIncarnations.remove(server.getIncarnation());
+    Long heartbeatNanos = heartbeatNanosByIncarnation.remove(server.getIncarnation());
     long reportAgeMillis =
         TimeUnit.NANOSECONDS.toMillis(environment.getMonotonicNanos() - received.receivedNanos);
     List<WorkAttempt> attempts = received.report.getRunningList();
@@ -166,7 +174,11 @@ public final class WorkIsolator implements CatalogListener {
       }
     }
     if (!isKilled) {
-      recordMergeDeath(suspectsByEpoch.get(WorkTracker.MERGE_EPOCH));
+      merges.recordDeath(
+          suspectsByEpoch.get(WorkTracker.MERGE_EPOCH),
+          heartbeatNanos != null && heartbeatNanos - received.receivedNanos > 0
+              ? heartbeatNanos
+              : received.receivedNanos);
     }
     for (long rangeId : List.copyOf(server.getRangeIds())) {
       RangeDescriptor range = catalog.getRange(rangeId);
@@ -189,26 +201,6 @@ public final class WorkIsolator implements CatalogListener {
         }
       }
     }
-  }
-
-  private void recordMergeDeath(List<WorkAttempt> suspects) {
-    List<WorkFailure> failures = IsolationPolicy.recordDeath(mergeFailures, suspects);
-    for (WorkFailure failure : failures) {
-      if (WorkFailures.isIsolated(failure) && !mergeFailures.contains(failure)) {
-        logger.warn(
-            "Isolating the merge of {} after deathCount={}",
-            failure.getWork().getDetail(),
-            failure.getDeathCount());
-        log.getLoop()
-            .schedule(
-                IsolationPolicy.findRetryDelay(failure).orElse(IsolationPolicy.REQUEST_DELAY),
-                () ->
-                    mergeFailures.replaceAll(
-                        other -> other.equals(failure) ? clearIsolation(other) : other));
-      }
-    }
-    mergeFailures.clear();
-    mergeFailures.addAll(failures);
   }
 
   private boolean tryIgnoreKill(long rangeId) {
@@ -244,7 +236,7 @@ public final class WorkIsolator implements CatalogListener {
     }
   }
 
-  private static WorkFailure clearIsolation(WorkFailure failure) {
+  static WorkFailure clearIsolation(WorkFailure failure) {
     return failure.toBuilder().clearIsolation().build();
   }
 

@@ -9,10 +9,6 @@ import io.froe.runtime.memory.MemorySettings;
 import io.froe.sql.value.QueryException;
 import io.froe.sql.value.QueryMeter;
 import io.froe.storage.range.context.WorkTracker;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +21,6 @@ final class QueryLimits implements QueryMeter.Limits, AutoCloseable {
   // From either amount, the query is a suspect if this server dies.
   private static final long COSTLY_BYTES = 8 << 20;
   private static final long COSTLY_STEP_COUNT = 1 << 22;
-
-  /** Without a coordinator, a costly query goes on after this time. */
-  private static final Duration REPORT_TIMEOUT = Duration.ofMillis(200);
 
   private final Environment environment;
   private final WorkTracker workTracker;
@@ -123,14 +116,7 @@ final class QueryLimits implements QueryMeter.Limits, AutoCloseable {
       checkOpen();
       merge = workTracker.startMerge(work);
     }
-    try {
-      environment.await(
-          CompletableFuture.anyOf(
-              workTracker.requestReport(), environment.createDelay(REPORT_TIMEOUT)));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    if (workTracker.isIsolated(WorkTracker.MERGE_EPOCH, work)) {
+    if (!workTracker.admitMerge(work)) {
       throw new QueryException(
           Code.FAILED_PRECONDITION,
           "the request with "

@@ -3,7 +3,6 @@ package io.froe.server.scheduling;
 import static java.util.Objects.requireNonNull;
 
 import com.google.bigtable.v2.RowFilter;
-import com.google.rpc.Code;
 import io.froe.client.dispatch.HeapSizes;
 import io.froe.protocol.RangeRequest;
 import io.froe.protocol.RangeResponse;
@@ -286,12 +285,7 @@ public final class RequestScheduler {
     private CompletableFuture<RangeResponse> executeTracked(ReadBudget budget) throws IOException {
       RangeWork work = RequestWork.describeRequest(request);
       if (workTracker.isIsolated(range.getEpoch(), work)) {
-        return rejectionHandler.apply(
-            Rejections.createPermanent(
-                Code.FAILED_PRECONDITION_VALUE,
-                "the request with "
-                    + work.getDetail()
-                    + " is isolated, because successive owners of its range died while it ran; see `froe admin ranges`"));
+        return rejectionHandler.apply(RequestWork.createRejection(work));
       }
       return workTracker.runWork(
           range.getDescriptor(),

@@ -1,17 +1,22 @@
 package io.froe.server.scheduling;
 
+import com.google.bigtable.v2.MutateRowsRequest;
+import com.google.bigtable.v2.Mutation;
 import com.google.common.hash.Funnels;
+import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.io.BaseEncoding;
 import com.google.protobuf.ByteString;
+import com.google.rpc.Code;
 import io.froe.protocol.RangeRequest;
 import io.froe.protocol.RangeWork;
+import io.froe.protocol.Rejection;
 import io.froe.storage.range.context.WorkTracker;
 import java.io.IOException;
 
 /** Names a request so that every attempt of it, by any client, has the same name. */
-final class RequestWork {
+public final class RequestWork {
   private static final int MAX_KEY_BYTES = 64;
 
   private RequestWork() {}
@@ -29,16 +34,42 @@ final class RequestWork {
         .clearTableId()
         .build()
         .writeTo(Funnels.asOutputStream(hasher));
-    ByteString key = getFirstKey(request);
+    return createWork(request.getRequestCase().name(), getFirstKey(request), hasher.hash());
+  }
+
+  /**
+   * Names a write by its row and its sizes. Its token and timestamps may differ in each attempt.
+   */
+  public static RangeWork describeEntry(MutateRowsRequest.Entry entry) {
+    Hasher hasher = Hashing.sipHash24().newHasher();
+    hasher.putBytes(entry.getRowKey().asReadOnlyByteBuffer());
+    for (Mutation mutation : entry.getMutationsList()) {
+      hasher
+          .putInt(mutation.getMutationCase().getNumber())
+          .putInt(mutation.getSetCell().getColumnQualifier().size())
+          .putInt(mutation.getSetCell().getValue().size());
+    }
+    return createWork("WRITE", entry.getRowKey(), hasher.hash());
+  }
+
+  public static Rejection createRejection(RangeWork isolatedWork) {
+    return Rejections.createPermanent(
+        Code.FAILED_PRECONDITION_VALUE,
+        "the request with "
+            + isolatedWork.getDetail()
+            + " is isolated, because successive owners of its range died while it ran; see `froe admin ranges`");
+  }
+
+  private static RangeWork createWork(String type, ByteString key, HashCode hash) {
     return WorkTracker.createWork(
         RangeWork.Kind.REQUEST,
         String.format(
             "type=%s rowKeyHex=%s hash=%s",
-            request.getRequestCase(),
+            type,
             BaseEncoding.base16()
                 .lowerCase()
                 .encode(key.substring(0, Math.min(key.size(), MAX_KEY_BYTES)).toByteArray()),
-            hasher.hash()));
+            hash));
   }
 
   private static ByteString getFirstKey(RangeRequest request) {

@@ -6,6 +6,7 @@ import com.google.bigtable.v2.MutateRowsRequest;
 import com.google.rpc.Code;
 import io.froe.protocol.RangeRequest;
 import io.froe.protocol.RangeResponse;
+import io.froe.protocol.RangeWork;
 import io.froe.protocol.RejectedEntries;
 import io.froe.protocol.Rejection;
 import io.froe.protocol.TokenRun;
@@ -15,12 +16,14 @@ import io.froe.protocol.cells.CompactCellReader;
 import io.froe.server.hosting.RangeHost;
 import io.froe.server.scheduling.Rejections;
 import io.froe.server.scheduling.RequestScheduler;
+import io.froe.server.scheduling.RequestWork;
 import io.froe.storage.edit.InvalidRequestException;
 import io.froe.storage.edit.MutationTranslator;
 import io.froe.storage.range.MultiRangeWriter;
 import io.froe.storage.range.Range;
 import io.froe.storage.range.admission.WriteAttempt;
 import io.froe.storage.range.admission.WriteOutcome;
+import io.froe.storage.range.context.WorkTracker;
 import io.froe.storage.range.write.RetriedWrite;
 import io.froe.storage.row.TableSchema;
 import io.froe.storage.token.WriteToken;
@@ -47,6 +50,9 @@ final class WriteRowsHandler {
           "an earlier attempt has applied a later entry of the batch for the same row, which this"
               + " entry must not follow");
 
+  /** From this size, an entry is a suspect if this server dies before its response. */
+  private static final int COSTLY_ENTRY_BYTES = 1 << 20;
+
   /**
    * A marked retry that is compared with its row, or an entry that waits behind one.
    *
@@ -65,11 +71,14 @@ final class WriteRowsHandler {
 
   private final RangeHost host;
   private final RequestScheduler scheduler;
+  private final RefusedTokens refusedTokens;
   private final int entryCount;
   private final long nowMicros;
   private final RequestValidity validity;
   private final Map<Rejection, RejectedEntries.Builder> entriesByRejection = new LinkedHashMap<>();
   private final BitSet isRejectedByIndex = new BitSet(0);
+
+  private final Map<Integer, WorkTracker.Attempt> costlyAttemptsByIndex = new LinkedHashMap<>();
 
   /** The marked retries that are being compared with their rows. */
   private final Map<Integer, CompletableFuture<RangeResponse>> retriesByIndex =
@@ -84,18 +93,51 @@ final class WriteRowsHandler {
   WriteRowsHandler(
       RangeHost host,
       RequestScheduler scheduler,
+      RefusedTokens refusedTokens,
       int entryCount,
       long nowMicros,
       RequestValidity validity) {
     this.validity = validity;
     this.host = host;
     this.scheduler = scheduler;
+    this.refusedTokens = refusedTokens;
     this.entryCount = entryCount;
     this.nowMicros = nowMicros;
   }
 
   /** Retains no entry during the wait for the log, since no budget counts it then. */
   CompletableFuture<WriteRowsResponse> writeEntries(WriteRowsRequest request) {
+    CompletableFuture<WriteRowsResponse> response;
+    try {
+      response = applyEntries(request);
+    } catch (RuntimeException e) {
+      endCostlyAttempts(/* hasResponse= */ false);
+      throw e;
+    }
+    return costlyAttemptsByIndex.isEmpty()
+        ? response
+        : response.whenComplete((unused, failure) -> endCostlyAttempts(failure == null));
+  }
+
+  private void endCostlyAttempts(boolean hasResponse) {
+    costlyAttemptsByIndex.forEach(
+        (index, attempt) -> attempt.endAttempt(hasResponse && !isRejectedByIndex.get(index)));
+  }
+
+  /** Returns the rejection of an isolated entry, and otherwise reports it to the coordinator. */
+  private @Nullable Rejection trackCostlyEntry(
+      Range range, int index, MutateRowsRequest.Entry entry) {
+    WorkTracker tracker = host.getRangeContext().getWorkTracker();
+    RangeWork work = RequestWork.describeEntry(entry);
+    if (tracker.isIsolated(range.getEpoch(), work)) {
+      return RequestWork.createRejection(work);
+    }
+    costlyAttemptsByIndex.put(index, tracker.startAttempt(range.getDescriptor(), work));
+    host.getRangeContext().getEnvironment().reachProbe("api.large-write-attempt");
+    return null;
+  }
+
+  private CompletableFuture<WriteRowsResponse> applyEntries(WriteRowsRequest request) {
     if (!validity.hasExpiry()) {
       return CompletableFuture.completedFuture(rejectRemainingEntries(Rejections.MISSING_EXPIRY));
     }
@@ -155,6 +197,9 @@ final class WriteRowsHandler {
       if (rejection != null) {
         if (rejection.getReason() != Rejection.Reason.PERMANENT) {
           followerRejection = rejection;
+        } else if (followerCount < request.getFollowerIndexesCount()
+            && request.getFollowerIndexes(followerCount) == index + 1) {
+          refusedTokens.addEntry(request.getEntries(index));
         }
         rejectEntry(index, rejection);
       }
@@ -182,7 +227,8 @@ final class WriteRowsHandler {
 
   /**
    * Finds the entries that are not applied although a later one of their row is. An earlier attempt
-   * has refused them, and the cause may have ended since.
+   * has refused them, and the cause may have ended since. A caller may also put a new token before
+   * a repeated one, so a caller's token needs evidence of that attempt.
    */
   private BitSet findSupersededEntries(TableSchema table, WriteRowsRequest request) {
     BitSet isSupersededByIndex = new BitSet(0);
@@ -221,11 +267,24 @@ final class WriteRowsHandler {
       if (!range.hasAppliedToken(token)) {
         isNewByIndex.set(index);
       } else if (appliedTokens.add(token)) {
-        isSupersededByIndex.or(isNewByIndex);
+        isNewByIndex.stream()
+            .filter(newIndex -> hasEarlierAttempt(request.getEntries(newIndex), entry))
+            .forEach(isSupersededByIndex::set);
         isNewByIndex.clear();
       }
     }
     return isSupersededByIndex;
+  }
+
+  /** Returns whether {@code entry} is known not to be newer than {@code appliedEntry}. */
+  private boolean hasEarlierAttempt(
+      MutateRowsRequest.Entry entry, MutateRowsRequest.Entry appliedEntry) {
+    if (entry.getIdempotency().getToken().isEmpty()) {
+      return true;
+    }
+    long startMicros = WriteTokens.getStartMicros(entry);
+    return (startMicros != 0 && startMicros <= WriteTokens.getStartMicros(appliedEntry))
+        || refusedTokens.containsEntry(entry);
   }
 
   /** The caller's token covers its own retries as well as those of the forwarder. */
@@ -295,7 +354,12 @@ final class WriteRowsHandler {
         return Rejections.WRONG_OWNER;
       }
       WriteToken token = selectToken(table, entry, clientToken);
-
+      if (!isCompact && entry.getSerializedSize() >= COSTLY_ENTRY_BYTES) {
+        Rejection isolation = trackCostlyEntry(range, index, entry);
+        if (isolation != null) {
+          return isolation;
+        }
+      }
       if (token != null
           && token.isRetryMark()
           && !RetriedWrite.isRepeatable(entry.getMutationsList())) {

@@ -52,6 +52,13 @@ public final class WriteTokens {
             run.getEpochs(index));
   }
 
+  /** Returns 0 if the {@code idempotency} field has no start time. */
+  static long getStartMicros(MutateRowsRequest.Entry entry) {
+    Timestamp startTime = entry.getIdempotency().getStartTime();
+    return LongMath.saturatedAdd(
+        LongMath.saturatedMultiply(startTime.getSeconds(), 1_000_000), startTime.getNanos() / 1000);
+  }
+
   /** Converts the {@code idempotency} field. A token without a start time counts as new. */
   static WriteToken convertExternalToken(
       MutateRowsRequest.Entry entry, long nowMicros, long schemaVersion, TokenStamps stamps)
@@ -64,11 +71,7 @@ public final class WriteTokens {
               size, MIN_EXTERNAL_TOKEN_BYTES)
           .markInvalidInSchema(schemaVersion);
     }
-    Timestamp startTime = entry.getIdempotency().getStartTime();
-    long startMicros =
-        LongMath.saturatedAdd(
-            LongMath.saturatedMultiply(startTime.getSeconds(), 1_000_000),
-            startTime.getNanos() / 1000);
+    long startMicros = getStartMicros(entry);
     WriteToken token =
         WriteToken.fromExternal(
             bytes, entry.getRowKey(), startMicros == 0 ? nowMicros : startMicros);

@@ -8,6 +8,7 @@ import io.froe.client.QueryResult;
 import io.froe.client.QueryScanner;
 import io.froe.simulation.SimulatedProcess;
 import io.froe.simulation.Simulation;
+import io.froe.storage.range.context.WorkTracker;
 import io.froe.testing.simulation.SimulatedCluster;
 import java.io.IOException;
 import java.time.Duration;
@@ -24,6 +25,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The limits of froe-client on the servers to which it takes a query. */
 final class QueryRetryTest {
   private static final String COUNT_SQL = "SELECT COUNT(*) FROM samples";
+  private static final String COSTLY_SQL =
+      "SELECT LENGTH(REPLACE(REPLACE('%1$s', 'x', '%1$s'), 'x', '%1$s'))".formatted("x".repeat(60));
 
   private final SimulatedCluster cluster;
   private final Simulation simulation;
@@ -60,12 +63,10 @@ final class QueryRetryTest {
   }
 
   /** Google's clients repeat a query on any number of servers. */
-  @Test
-  void serversRefuseAQueryThatEndedTwoOfThem() throws IOException {
-    String sql =
-        "SELECT LENGTH(REPLACE(REPLACE('%1$s', 'x', '%1$s'), 'x', '%1$s'))"
-            .formatted("x".repeat(60));
-    ExecuteQueryRequest.Builder request = QueryCluster.prepareQuery(cluster, sql);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void serversRefuseAQueryThatEndedTwoOfThem(boolean hasTakeovers) throws IOException {
+    ExecuteQueryRequest.Builder request = QueryCluster.prepareQuery(cluster, COSTLY_SQL);
     simulation.addProbeListener(
         (process, probe) -> {
           if (probe.equals("query.merge-tracked") && mergers.size() < 3) {
@@ -80,6 +81,13 @@ final class QueryRetryTest {
       assertThatThrownBy(() -> QueryCluster.callServer(cluster, serverIndex, request))
           .hasMessageContaining("UNAVAILABLE");
       simulation.runFor(Duration.ofSeconds(5));
+      if (hasTakeovers) {
+        SimulatedProcess coordinator = cluster.awaitActiveCoordinator();
+        coordinator.crash();
+        cluster.awaitActiveCoordinator();
+        cluster.startNode(coordinator.getName());
+        simulation.runFor(Duration.ofSeconds(5));
+      }
     }
 
     assertThatThrownBy(() -> QueryCluster.callServer(cluster, 2, request))
@@ -87,6 +95,26 @@ final class QueryRetryTest {
     assertThat(QueryCluster.executeQuery(cluster, COUNT_SQL)).hasSize(1);
     simulation.runFor(Duration.ofSeconds(30));
     assertThat(QueryCluster.callServer(cluster, 3, request)).isNotEmpty();
+  }
+
+  @Test
+  void countsOneFaultOfSeveralServersOnce() throws IOException {
+    List<SimulatedProcess> servers = new ArrayList<>();
+    for (String name : cluster.getServerNames().subList(0, 2)) {
+      WorkTracker tracker = cluster.getServer(name).getDataAccess().join().workTracker();
+      servers.add(cluster.getProcess(name));
+      simulation.await(
+          cluster
+              .getProcess(name)
+              .startTask(() -> tracker.startMerge(WorkTracker.createQueryWork(COSTLY_SQL))));
+      simulation.runFor(Duration.ofSeconds(3));
+    }
+
+    servers.forEach(SimulatedProcess::crash);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(QueryCluster.callServer(cluster, 2, QueryCluster.prepareQuery(cluster, COSTLY_SQL)))
+        .isNotEmpty();
   }
 
   @Test

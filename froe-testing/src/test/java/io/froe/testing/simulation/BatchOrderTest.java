@@ -14,6 +14,7 @@ import com.google.bigtable.v2.MutateRowsResponse;
 import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.bigtable.v2.Row;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.util.Timestamps;
 import com.google.rpc.Code;
 import io.froe.client.status.EntryListener;
 import io.froe.simulation.NetworkFault;
@@ -276,6 +277,42 @@ final class BatchOrderTest {
     assertThat(failuresByIndex).isEqualTo(Map.of(0, Code.FAILED_PRECONDITION));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void appliesANewTokenBeforeARepeatedOne(boolean hasStartTimes) throws IOException {
+    createNewFamily();
+    MutateRowsRequest.Builder batch = createPutToNewFamilyAndDelete(/* fillerCount= */ 0);
+    addTokens(batch);
+    if (hasStartTimes) {
+      setStartTime(batch.getEntriesBuilder(1));
+    }
+    cluster.getSimulation().await(startBatch("server-1", batch.clone().removeEntries(0)));
+    cluster.getSimulation().runFor(Duration.ofMillis(10));
+    if (hasStartTimes) {
+      setStartTime(batch.getEntriesBuilder(0));
+    }
+
+    cluster.getSimulation().await(startBatch("server-1", batch));
+
+    assertThat(failuresByIndex).isEmpty();
+    assertThat(readNewRow()).isPresent();
+  }
+
+  /** As after a change of the owner, which has then seen no refusal. */
+  @Test
+  void appliesNoEntryBehindALaterOneWithTheSameStartTime() throws IOException {
+    createNewFamily();
+    MutateRowsRequest.Builder batch = createPutToNewFamilyAndDelete(/* fillerCount= */ 0);
+    addTokens(batch);
+    batch.getEntriesBuilderList().forEach(this::setStartTime);
+    cluster.getSimulation().await(startBatch("server-1", batch.clone().removeEntries(0)));
+
+    cluster.getSimulation().await(startBatch("server-1", batch));
+
+    assertThat(failuresByIndex).isEqualTo(Map.of(0, Code.FAILED_PRECONDITION));
+    assertThat(readNewRow()).isEmpty();
+  }
+
   /** The retry of the first entry is in a request of its own. */
   @Test
   @ExpectedToFail(
@@ -288,18 +325,28 @@ final class BatchOrderTest {
   /** Returns the row after two calls with the same tokens, of which the first lacked a family. */
   private Optional<Row> repeatBatchAfterNewFamily(int fillerCount) throws IOException {
     MutateRowsRequest.Builder batch = createPutToNewFamilyAndDelete(fillerCount);
-    for (int index = 0; index < batch.getEntriesCount(); index++) {
-      batch
-          .getEntriesBuilder(index)
-          .getIdempotencyBuilder()
-          .setToken(ByteString.copyFromUtf8("entry-token-" + index));
-    }
+    addTokens(batch);
     cluster.getSimulation().await(startBatch("server-1", batch));
     checkState(failuresByIndex.equals(Map.of(0, Code.NOT_FOUND)), failuresByIndex);
     failuresByIndex.clear();
     createNewFamily();
     cluster.getSimulation().await(startBatch("server-1", batch));
     return readNewRow();
+  }
+
+  private static void addTokens(MutateRowsRequest.Builder batch) {
+    for (int index = 0; index < batch.getEntriesCount(); index++) {
+      batch
+          .getEntriesBuilder(index)
+          .getIdempotencyBuilder()
+          .setToken(ByteString.copyFromUtf8("entry-token-" + index));
+    }
+  }
+
+  private void setStartTime(MutateRowsRequest.Entry.Builder entry) {
+    entry
+        .getIdempotencyBuilder()
+        .setStartTime(Timestamps.fromMicros(cluster.getProcess("server-1").getWallMicros()));
   }
 
   /** Each filler is an entry of 1 MiB between the put and the delete. */

@@ -8,12 +8,14 @@ import io.froe.protocol.AdminServiceGrpc;
 import io.froe.protocol.DeletedTableSelection;
 import io.froe.protocol.RangeState;
 import io.froe.runtime.Cancellable;
+import io.froe.simulation.NetworkFault;
 import io.froe.simulation.SimulatedProcess;
 import io.froe.simulation.Simulation;
 import io.froe.testing.history.CheckReport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -250,6 +252,41 @@ class WorkIsolationTest {
 
     assertThat(deathCount).isEqualTo(5);
     table.verifyRows();
+  }
+
+  @Test
+  @Tag("full")
+  void refusesALargeWriteThatKilledTwoOwners() throws IOException {
+    String value = "x".repeat(1 << 20);
+    Cancellable defect = injectDefect("api.large-write-attempt", Death.CRASH, Integer.MAX_VALUE);
+
+    assertThatThrownBy(() -> table.putRow("large", value)).hasMessageContaining("is isolated");
+    assertThat(deathCount).isEqualTo(2);
+    assertThat(table.findRange("row").getIsolatedWork()).contains("type=WRITE");
+    table.putRow("small", "value");
+
+    defect.cancel();
+    runWithSupervisor(Duration.ofSeconds(35));
+    table.putRow("large", value);
+    table.verifyRows();
+  }
+
+  /** The probe stands for a defect that each retry of the write reaches. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/fatal-write-reaches-every-owner.md",
+      withExceptions = AssertionError.class)
+  void refusesASmallWriteThatKilledTwoOwners() {
+    injectDefect("token.duplicate", Death.CRASH, 3);
+    cluster.getNetwork().injectFault("/WriteRows", NetworkFault.DROP_RESPONSE);
+
+    CompletableFuture<Void> put = table.startPut("small", "x".repeat(512 << 10));
+    while (!put.isDone()) {
+      runWithSupervisor(Duration.ofSeconds(1));
+    }
+
+    checkState(deathCount >= 2, "deathCount=%s", deathCount);
+    assertThat(deathCount).isEqualTo(2);
   }
 
   @Test

@@ -9,6 +9,9 @@ import io.froe.protocol.WorkAttempt;
 import io.froe.protocol.WorkFailure;
 import io.froe.protocol.WorkReport;
 import io.froe.runtime.Environment;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,10 +25,14 @@ import java.util.concurrent.TimeUnit;
  * they are the suspects that the coordinator may isolate. Thread-safe.
  */
 public final class WorkTracker {
-  /** Stands for the merges of queries, which belong to no range. No assignment has it. */
+  /**
+   * Stands for the merges of queries and the requests of collectors, which belong to no range. No
+   * assignment has it.
+   */
   public static final long MERGE_EPOCH = 0;
 
   private static final int MAX_ERROR_LENGTH = 300;
+  private static final Duration REPORT_TIMEOUT = Duration.ofMillis(200);
 
   /** Tells the coordinator what {@link #createReport} returns. */
   public interface Reporter {
@@ -58,7 +65,7 @@ public final class WorkTracker {
   @GuardedBy("this")
   private final Map<Long, List<WorkFailure>> failuresByEpoch = new HashMap<>();
 
-  WorkTracker(Environment environment) {
+  public WorkTracker(Environment environment) {
     this.environment = environment;
   }
 
@@ -76,9 +83,19 @@ public final class WorkTracker {
         RangeWork.Kind.REQUEST, "type=QUERY hash=" + Hashing.sipHash24().hashUnencodedChars(text));
   }
 
-  /** See {@link Reporter#requestReport}. Its answer sets the failures of {@link #MERGE_EPOCH}. */
-  public CompletableFuture<Void> requestReport() {
-    return reporter.requestReport();
+  /**
+   * Blocks until the coordinator knows of the started merges, or for a short timeout. Returns
+   * whether {@code work} may go on.
+   */
+  public boolean admitMerge(RangeWork work) {
+    try {
+      environment.await(
+          CompletableFuture.anyOf(
+              reporter.requestReport(), environment.createDelay(REPORT_TIMEOUT)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return !isIsolated(MERGE_EPOCH, work);
   }
 
   public Attempt startMerge(RangeWork work) {
