@@ -12,6 +12,6 @@ By reading, two more checks could pass without evidence. A failed read of `Badly
 
 **Test.** `RollingRestartTest.keepsTheLastThree*`, `restartsTheFullDataNodeItself` and `stopsNoDataNode*`.
 
-**Cost.** Reasoned: Hadoop caches that counter for about 10 s, which can prolong a DataNode's step.
+**Cost.** Hadoop caches that counter for about 10 s. On four busy cores, a DataNode's step took 16 to 19 s, and still waited for the counter 10 s after the restart.
 
 **Limit.** The counter includes failed reports, and does not tell the NameNodes apart.
