@@ -11,3 +11,17 @@
 **Test.** `NameNodeLatencyTest.addsASpareReplicaSoonAfterAFifthNodeStarts`, with one rack and with six.
 
 **Cost.** Reasoned: with three DataNodes, or four for the catalog, each log plans a segment every 5 s, which pings the DataNodes.
+
+## A spare node that creates no replica
+
+**Found by.** An independent check of that fix.
+
+**Symptom.** With four DataNodes, one of which had its log service's port blocked, an idle server replaced its standby segment every 5 s.
+
+**Cause.** The node responds to pings, so each plan had a spare replica, and no segment did.
+
+**Fix.** After a replacement that has gained no node, the next check waits for 30 s.
+
+**Test.** `NameNodeLatencyTest.rarelyReplacesAStandbySegmentForASpareNodeThatRefusesReplicas`: 24 files in two minutes before, and at most 4 now.
+
+**Cost.** Such a node is used up to 30 s after its repair.

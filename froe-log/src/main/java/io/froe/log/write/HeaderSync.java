@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * <p>One task waits for it. Its queries are thread-safe.
  */
 final class HeaderSync {
+  /** A longer publication may wait for a hung volume, whose node still responds to pings. */
+  private static final Duration MAX_NAMENODE_WAIT = Duration.ofSeconds(2);
+
   private final Environment environment;
   private final LogFile file;
   private final CompletableFuture<@Nullable Void> result;
@@ -56,12 +59,13 @@ final class HeaderSync {
   }
 
   /**
-   * Returns when the sync has ended, or DataNodes have delayed it for {@code timeout}. Blocks.
+   * Returns when the sync has ended, or DataNodes may have delayed it for {@code timeout}. Blocks.
    *
    * @param endsAtUnresponsiveNode whether to return as soon as a replica's node misses a ping
    */
   void awaitEnd(Duration timeout, boolean endsAtUnresponsiveNode) throws IOException {
     long remainingNanos = timeout.toNanos();
+    long remainingNameNodeNanos = MAX_NAMENODE_WAIT.toNanos();
     while (!result.isDone() && remainingNanos > 0) {
       long checkNanos = environment.getMonotonicNanos();
       long delayNanos = Math.min(remainingNanos, SyncTimeout.NODE_CHECK_INTERVAL.toNanos());
@@ -73,8 +77,11 @@ final class HeaderSync {
       if (result.isDone() || (endsAtUnresponsiveNode && file.getOutput().hasUnresponsiveNode())) {
         return;
       }
-      if (!isWaitingForNameNode()) {
-        remainingNanos -= environment.getMonotonicNanos() - checkNanos;
+      long elapsedNanos = environment.getMonotonicNanos() - checkNanos;
+      if (isWaitingForNameNode() && remainingNameNodeNanos > 0) {
+        remainingNameNodeNanos -= elapsedNanos;
+      } else {
+        remainingNanos -= elapsedNanos;
       }
     }
   }

@@ -114,6 +114,8 @@ final class LogFileChain {
   // The timer of a replacement that has not started. It implies `isReplacingStandby`.
   private @Nullable Cancellable deferredReplacement;
   private long nextRackCheckNanos;
+  // The node count of the standby file that the last check of layouts has replaced, or 0.
+  private int replacedNodeCount;
   // The pipelined sync whose batches a task is still writing.
   private long unwrittenOrdinal = -1;
   // Whether the last sync began with more unsent bytes than it could write.
@@ -418,6 +420,10 @@ final class LogFileChain {
     }
   }
 
+  private static int countNodes(LogFile file) {
+    return file.getOutput().getPipelineNodes().size();
+  }
+
   private long countUnhealthyNodes(LogFile file) {
     return unhealthyNodes.isEmpty()
         ? 0
@@ -656,10 +662,13 @@ final class LogFileChain {
       if (currentFile == null || standbyFile == null || isReplacingStandby) {
         return;
       }
-      boolean isRackCheckDue =
-          nowNanos - nextRackCheckNanos >= 0
-              && LogFileSupplier.sharesRackFailure(currentFile, standbyFile);
-      if (!isRackCheckDue && !supplier.lacksNodes(standbyFile)) {
+      boolean isIntervalOver = nowNanos - nextRackCheckNanos >= 0;
+      // A plan can include a node that responds to pings, and creates no replica.
+      boolean isCheckDue =
+          supplier.lacksNodes(standbyFile)
+              ? isIntervalOver || countNodes(standbyFile) > replacedNodeCount
+              : isIntervalOver && LogFileSupplier.sharesRackFailure(currentFile, standbyFile);
+      if (!isCheckDue) {
         return;
       }
       nextRackCheckNanos = nowNanos + RACK_CHECK_INTERVAL_NANOS;
@@ -668,6 +677,7 @@ final class LogFileChain {
     boolean hasBetterLayout = supplier.hasBetterLayout(currentFile, standbyFile);
     synchronized (lock) {
       isReplacingStandby = false;
+      replacedNodeCount = hasBetterLayout ? countNodes(standbyFile) : 0;
       if (!isClosed && (hasBetterLayout || standby == null)) {
         environment.reachProbe("wal.improve-standby");
         replaceStandby(current == null ? currentFile : current);

@@ -56,6 +56,9 @@ final class LogFileSupplier {
   /** The NameNode calls within the first sync of an HDFS file, which cannot be timed apart. */
   private static final int HDFS_HEADER_CALL_COUNT = 3;
 
+  /** The descriptor, the marker's block, its close, and a retry of the close. */
+  private static final int PUBLICATION_CALL_COUNT = 4;
+
   /** A longer call has waited for an outage, and says nothing about the next. */
   private static final Duration MAX_NAMENODE_LATENCY = Duration.ofSeconds(2);
 
@@ -407,7 +410,11 @@ final class LogFileSupplier {
           Comparators.min(callDuration, MAX_NAMENODE_LATENCY).multipliedBy(HDFS_HEADER_CALL_COUNT),
           /* endsAtUnresponsiveNode= */ true);
     } else if (sync.isWaitingForNameNode()) {
-      sync.awaitEnd(headerSyncTimeout.getBaseTimeout(), /* endsAtUnresponsiveNode= */ false);
+      sync.awaitEnd(
+          headerSyncTimeout
+              .getBaseTimeout()
+              .plus(callDuration.multipliedBy(PUBLICATION_CALL_COUNT)),
+          /* endsAtUnresponsiveNode= */ false);
     }
     if (!sync.getResult().isDone()) {
       return false;

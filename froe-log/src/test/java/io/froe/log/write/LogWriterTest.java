@@ -288,6 +288,7 @@ class LogWriterTest {
       node.setDiskStalled(true);
       Set<String> hosts = avoidsHost ? Set.of(node.getHost()) : Set.of();
       SimulatedProcess process = other.writerProcess;
+      long startNanos = other.simulation.getNowNanos();
 
       CompletableFuture<Boolean> trial =
           Environment.submitTask(
@@ -296,9 +297,12 @@ class LogWriterTest {
                   TrialLogFile.tryWriteFile(
                       process, other.hdfs.connect(process), other.settings, hosts));
 
-      // A segment on all four nodes keeps its quorum.
+      // A segment on all four nodes keeps its quorum, after a wait for the stalled replica.
       assertThat(other.simulation.await(trial))
           .isEqualTo(avoidsHost || kind == LogKind.THREE_OF_FOUR);
+      assertThat(other.simulation.getNowNanos() - startNanos < ofMillis(250).toNanos())
+          .as("the trial has not waited for the stalled node")
+          .isEqualTo(avoidsHost);
     }
   }
 

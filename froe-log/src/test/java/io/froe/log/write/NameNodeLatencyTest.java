@@ -127,6 +127,49 @@ final class NameNodeLatencyTest {
     }
   }
 
+  /** The node responds to pings, so each plan includes it. */
+  @Test
+  void rarelyReplacesAStandbySegmentForASpareNodeThatRefusesReplicas() throws IOException {
+    try (LogFixture log = new LogFixture(LogKind.THREE_OF_FOUR, 1, 4, /* rackCount= */ 1)) {
+      StorageNode node = log.hdfs.getNodes().get(3);
+      log.startWriter();
+      log.hdfs.setLogServiceReachable(log.writerProcess.getHost(), node, /* isReachable= */ false);
+      for (int index = 0; index < 2; index++) {
+        log.simulation.await(log.writer.roll());
+      }
+      log.simulation.runFor(ofSeconds(60));
+      long fileCount = log.simulation.getProbeCount("wal.create-file");
+
+      log.simulation.runFor(Duration.ofMinutes(2));
+
+      assertThat(log.simulation.getProbeCount("wal.create-file") - fileCount).isBetween(1L, 4L);
+      log.hdfs.setLogServiceReachable(log.writerProcess.getHost(), node, /* isReachable= */ true);
+      log.simulation.runFor(ofSeconds(45));
+      assertThat(log.getCurrentFileNodes()).hasSize(4);
+    }
+  }
+
+  /** A marker's write blocks on a hung volume, whose DataNode still responds to pings. */
+  @Test
+  void abandonsASegmentWhoseMarkerWriteHangs() throws IOException {
+    try (LogFixture log = new LogFixture(LogKind.THREE_OF_FOUR, 1)) {
+      log.startWriter();
+      Breakpoint marker = log.hdfs.addBreakpoint(FileOperation.CLOSE, LogFixture.getPath(3));
+      log.simulation.schedule(ofSeconds(15), marker::resume);
+      log.simulation.await(log.writer.roll());
+      long startNanos = log.simulation.getNowNanos();
+
+      log.simulation.await(log.writer.roll());
+
+      assertThat(Duration.ofNanos(log.simulation.getNowNanos() - startNanos))
+          .isLessThan(ofSeconds(6));
+      assertThat(log.writer.getCurrentFileNumber()).isEqualTo(4);
+      log.writeRecords(1, 100);
+      log.simulation.runFor(ofSeconds(20));
+      log.assertRecovered(log.crashAndSeal());
+    }
+  }
+
   private static void delayNameNodeCalls(LogFixture log, Duration delay) {
     log.hdfs.addFaultInjector(
         (process, operation, path) -> {
