@@ -25,3 +25,15 @@
 **Cost.** The attribute `user.fingerprint-1`, which earlier releases ignore. Reasoned: an old image on a new volume, host or container counts as silent for its former replicas, so a seal after a power loss waits for `admin declare-lost`.
 
 **Limit.** A copy that replaces its source at the same path of the same host and device is a rollback by definition. So is one on the same host whose device exposes no serial number.
+
+## A new MAC address
+
+**Found by.** An independent check of that fix.
+
+**Symptom.** After a power loss, a DataNode returned with an old image at its own path and IP address, and with another MAC address, as a container does at each start. It counted as a clone, and the seal waited for the operator.
+
+**Fix.** The fingerprint has the MAC address only of an interface with a device, which a virtual machine's has and a container's lacks.
+
+**Test.** `DiskFingerprintTest.includesOnlyTheMacAddressOfADevice`.
+
+**Cost.** A clone in another container counts as a rollback if it has its source's host, device, path and IP address.

@@ -12,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * Hashes the properties of a data directory that a reboot and a rollback in place keep, and a copy
@@ -32,10 +31,13 @@ final class DiskFingerprint {
       throws IOException {
     Hasher hasher = Hashing.sha256().newHasher();
     hasher.putString(directory.toRealPath().toString(), UTF_8);
-    Optional<NetworkInterface> network =
-        Optional.ofNullable(NetworkInterface.getByInetAddress(address));
-    if (network.isPresent()) {
-      Optional.ofNullable(network.get().getHardwareAddress()).ifPresent(hasher::putBytes);
+    NetworkInterface network = NetworkInterface.getByInetAddress(address);
+    if (network != null) {
+      Path networkDirectory = systemRoot.resolve("sys/class/net").resolve(network.getName());
+      // An interface without a device, such as a container's, gets a new MAC address at each start.
+      if (Files.exists(networkDirectory.resolve("device"))) {
+        addFiles(hasher, networkDirectory, List.of("address"));
+      }
     }
     addFiles(hasher, systemRoot, HOST_ID_FILES);
     Path device = systemRoot.resolve("sys/dev/block").resolve(getDeviceNumber(directory));

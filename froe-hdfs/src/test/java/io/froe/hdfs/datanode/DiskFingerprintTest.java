@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.NetworkInterface;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,6 +54,23 @@ final class DiskFingerprintTest {
     writeFile(idFile, "other");
 
     assertThat(computeFingerprint(directory)).isNotEqualTo(original);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void includesOnlyTheMacAddressOfADevice(boolean hasDevice) throws IOException {
+    String network =
+        "sys/class/net/"
+            + NetworkInterface.getByInetAddress(InetAddress.getLoopbackAddress()).getName();
+    if (hasDevice) {
+      writeFile(network + "/device/vendor", "1");
+    }
+    writeFile(network + "/address", "02:00:00:00:00:01");
+    byte[] original = computeFingerprint(directory);
+
+    writeFile(network + "/address", "02:00:00:00:00:02");
+
+    assertThat(Arrays.equals(computeFingerprint(directory), original)).isEqualTo(!hasDevice);
   }
 
   private byte[] computeFingerprint(Path dataDirectory) throws IOException {
