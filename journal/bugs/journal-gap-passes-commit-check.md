@@ -11,3 +11,19 @@
 **Test.** `JournalRepairerTest.refusesToRefillALostMajorityFromAJournalWithAGap`.
 
 **Cost.** One field. The cluster still waits for a disk with the missing edits, of which it has no other copy.
+
+## A gap that the running standby has applied
+
+**Found by.** An independent check of that fix.
+
+**Symptom.** The standby NameNode had the missing edits in its memory, and no NameNode was active 90 s after the two JournalNodes had returned empty.
+
+**Cause.** It reported only its newest image, and saved no other.
+
+**Fix.** `OutageCheckpointer` saves an image once most JournalNodes have run without voting in two checks, 5 s apart. The JournalNodes' rule is unchanged.
+
+**Rejected.** Reporting the applied edits: HDFS would continue with their only copy in one process's memory.
+
+**Test.** `LostJournalMajorityIT.refillsFromAJournalWithAGapThatTheRunningStandbyHasApplied`.
+
+**Cost.** Reasoned: a failover waits for an image that is being saved. The other NameNode cannot pass the gap, and needs an empty directory, into which it copies the image.

@@ -23,6 +23,7 @@ import io.froe.hdfs.datanode.GuardedDatasetFactory;
 import io.froe.hdfs.datanode.ReplicaLossCheck;
 import io.froe.hdfs.datanode.SmallBlockVolumePolicy;
 import io.froe.hdfs.datanode.StartupPort;
+import io.froe.hdfs.datanode.VolumeMonitor;
 import io.froe.hdfs.extension.HadoopInternals;
 import io.froe.hdfs.failover.EpochMonitor;
 import io.froe.hdfs.failover.FailoverController;
@@ -30,6 +31,7 @@ import io.froe.hdfs.journalnode.CommitBarrier;
 import io.froe.hdfs.journalnode.CommitRecord;
 import io.froe.hdfs.journalnode.JournalNodeClient;
 import io.froe.hdfs.journalnode.JournalServer;
+import io.froe.hdfs.journalnode.OutageCheckpointer;
 import io.froe.hdfs.journalnode.WriterNote;
 import io.froe.hdfs.journalnode.WriterReporter;
 import io.froe.hdfs.namenode.CallPriorities;
@@ -228,6 +230,7 @@ public final class HdfsDaemons {
     if (nameNodes.size() > 1) {
       new FailoverController(settings, configuration, nameNode).startSupervisor();
       new JournalRejoiner(nameNode, journalClients).startRejoining();
+      new OutageCheckpointer(nameNode.getNamesystem(), journalClients).startMonitoring();
       journalClients.forEach(client -> new EpochMonitor(nameNode, client).startMonitoring());
     }
     return nameNode;
@@ -361,6 +364,7 @@ public final class HdfsDaemons {
       DataNodeServiceHost.startService(settings, dataNode, lossCheck);
     }
     declarationGuard.startChecks(dataNode);
+    new VolumeMonitor(dataNode).startMonitoring();
     while (dataNode.isDatanodeUp()) {
       declarationGuard.checkNotDeclared();
       Thread.sleep(LIVENESS_INTERVAL_MILLIS);

@@ -53,8 +53,7 @@ final class VolumeSegmentDisk extends LocalSegmentDisk {
   /** Throws for a volume that the DataNode has removed after its failure. */
   private boolean isMounted() throws IOException {
     volume.obtainReference().close();
-    // After an unmount, the directory may exist on another disk.
-    return Files.isDirectory(Path.of(volume.getBaseURI()).resolve("current"));
+    return VolumeMonitor.isMounted(volume);
   }
 
   @Override

@@ -22,11 +22,13 @@ import io.froe.runtime.filestore.ReplicaUnreadableException;
 import io.froe.runtime.filestore.WritableFile;
 import io.froe.runtime.process.Polling;
 import io.froe.runtime.process.Ports;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -363,6 +365,55 @@ class DataNodeChangesIT {
     assertThat(catchThrowable(replicas.get(1)::fenceReplica))
         .as("the response for the segment")
         .isInstanceOf(ReplicaUnreadableException.class);
+  }
+
+  @Test
+  void restoresTheReplicasOfADiskThatIsRemovedFromARunningNode() throws IOException {
+    WritableFile file = hdfs.store.createLogFile("/closed", 1024, Set.of());
+    file.write(new byte[512], 0, 512);
+    file.close();
+    List<Node> holders = new ArrayList<>(hdfs.findReplicaNodes("/closed"));
+    holders.retainAll(hdfs.findReplicaNodes(PATH));
+    Node node = holders.get(0);
+    List<LogReplica> replicas = findReplicas(node);
+    String blockName = hdfs.findBlockFile(node, "/closed").getFileName().toString();
+    Path volume = node.dataDirectory().resolve("blocks");
+    hdfs.killNodes(List.of(node));
+    hdfs.cluster.startNode(
+        node.name(),
+        Map.of(
+            "hdfs.dfs.datanode.data.dir",
+            volume + "," + volume.resolveSibling("second"),
+            "hdfs.dfs.datanode.failed.volumes.tolerated",
+            "1"));
+    assertThat(awaitIntactReplicas(node)).hasSize(2);
+
+    Files.move(volume, volume.resolveSibling("unmounted"));
+    Files.createDirectories(volume);
+
+    Polling.waitUntil(
+        "three replicas are on mounted disks", TIMEOUT, () -> countBlockFiles(blockName) == 3);
+    assertNoLossReported(replicas.subList(0, 1), "may be on a failed volume");
+    assertThatThrownBy(replicas.get(1)::fenceReplica).isNotInstanceOf(ReplicaLostException.class);
+  }
+
+  private long countBlockFiles(String name) throws IOException {
+    long count = 0;
+    for (Node node : hdfs.cluster.getNodes(Role.DATANODE)) {
+      for (String volume : List.of("blocks", "second")) {
+        File directory = node.dataDirectory().resolve(volume).toFile();
+        count += countFiles(directory, name);
+      }
+    }
+    return count;
+  }
+
+  /** Tolerates files that are renamed during the listing. */
+  private static long countFiles(File file, String name) {
+    File[] children = file.listFiles();
+    return children == null
+        ? (file.getName().equals(name) ? 1 : 0)
+        : Arrays.stream(children).mapToLong(child -> countFiles(child, name)).sum();
   }
 
   /** The node stands for one that has returned from a partition, and still runs. */

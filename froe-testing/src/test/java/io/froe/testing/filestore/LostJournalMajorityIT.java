@@ -1,5 +1,6 @@
 package io.froe.testing.filestore;
 
+import static com.google.common.collect.MoreCollectors.onlyElement;
 import static io.froe.testing.filestore.HdfsFixture.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -8,14 +9,21 @@ import com.google.common.net.HostAndPort;
 import io.froe.cli.cluster.Node;
 import io.froe.daemon.config.Role;
 import io.froe.hdfs.journalnode.JournalNodeClient;
+import io.froe.hdfs.namenode.NameDirectories;
 import io.froe.protocol.StoredCommit;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.NameNodeProxies;
+import org.apache.hadoop.hdfs.server.protocol.NamenodeProtocol;
+import org.apache.hadoop.ipc.RPC;
+import org.apache.hadoop.net.NetUtils;
+import org.apache.hadoop.security.UserGroupInformation;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -137,6 +145,56 @@ class LostJournalMajorityIT {
     assertThat(hdfs.store.exists("/acknowledged")).isTrue();
   }
 
+  @Test
+  void refillsFromAJournalWithAGapThatTheRunningStandbyHasApplied() throws IOException {
+    Node active = hdfs.cluster.findActiveNameNode().orElseThrow();
+    Node standby = nameNodes.get(1 - nameNodes.indexOf(active));
+    await().atMost(TIMEOUT).until(() -> hdfs.cluster.awaitListening(standby.name(), TIMEOUT));
+    hdfs.rollEditLog();
+    hdfs.store.createDirectories("/acknowledged");
+    long missingId = fetchFirstTransactionId(damagedNodes.get(0));
+    hdfs.rollEditLog();
+    // Without clients, the NameNode sends no further edit.
+    hdfs.killNodes(hdfs.cluster.getNodes(Role.DATANODE));
+    await()
+        .atMost(TIMEOUT)
+        .ignoreExceptions()
+        .until(
+            () ->
+                fetchFirstTransactionId(intactNode) > missingId
+                    && fetchLastTransactionId(intactNode)
+                        == fetchLastTransactionId(damagedNodes.get(0))
+                    && fetchAppliedId(standby) >= fetchFirstTransactionId(intactNode) - 1
+                    && readRecordedId(standby) > 0
+                    && readRecordedId(active) > 0);
+    hdfs.killNodes(damagedNodes);
+    restoreDisks("empty");
+    try (Stream<Path> files = Files.walk(intactNode.dataDirectory())) {
+      String prefix = "edits_%019d-".formatted(missingId);
+      Files.delete(
+          files
+              .filter(file -> file.getFileName().toString().startsWith(prefix))
+              .collect(onlyElement()));
+    }
+
+    for (Node node : damagedNodes) {
+      hdfs.cluster.startNode(node.name());
+    }
+
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () -> {
+              // It may exit without its quorum, and the JournalNodes need its report.
+              if (!hdfs.cluster.isRunning(active.name())) {
+                hdfs.cluster.startNode(active.name());
+              }
+              return damagedNodes.stream().allMatch(node -> createClient(node).isVoting());
+            });
+    NameDirectories images = new NameDirectories(List.of(standby.dataDirectory().resolve("name")));
+    assertThat(images.findCheckpointTransactionId()).isGreaterThan(missingId);
+  }
+
   private void cutPower() throws IOException {
     hdfs.killNodesSimultaneously(nameNodes);
     hdfs.killNodes(hdfs.cluster.getNodes(Role.JOURNALNODE));
@@ -186,6 +244,26 @@ class LostJournalMajorityIT {
 
   private static long fetchLastTransactionId(Node journalNode) {
     return createClient(journalNode).fetchStatus().getSegments(0).getLastTransactionId();
+  }
+
+  private static long fetchFirstTransactionId(Node journalNode) {
+    return createClient(journalNode).fetchStatus().getSegments(0).getFirstTransactionId();
+  }
+
+  private static long fetchAppliedId(Node nameNode) throws IOException {
+    NamenodeProtocol proxy =
+        NameNodeProxies.createNonHAProxy(
+                new Configuration(),
+                NetUtils.createSocketAddr(nameNode.getEndpoint()),
+                NamenodeProtocol.class,
+                UserGroupInformation.getCurrentUser(),
+                /* withRetries= */ false)
+            .getProxy();
+    try {
+      return proxy.getTransactionID();
+    } finally {
+      RPC.stopProxy(proxy);
+    }
   }
 
   private static JournalNodeClient createClient(Node journalNode) {
