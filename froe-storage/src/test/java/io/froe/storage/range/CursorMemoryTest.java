@@ -27,7 +27,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The memory that reads and compactions hold besides the cells that they return. */
 class CursorMemoryTest extends RangeTestBase {
@@ -44,12 +44,17 @@ class CursorMemoryTest extends RangeTestBase {
     assertThat(measureScanBytes(range)).isBetween(80L * DELETES_PER_EDIT, 160L * DELETES_PER_EDIT);
   }
 
+  /** Of the 20 keys of each file, a cursor holds 8, or all if they are in one partition. */
   @ParameterizedTest
-  @ValueSource(strings = {"1", "128"})
-  void reservesTheIndexesOfLongKeys(String blocksPerPartition) throws Exception {
+  @CsvSource({"1, false, 24", "128, false, 60", "1, true, 24", "128, true, 24"})
+  void reservesTheIndexesOfLongKeys(
+      String blocksPerPartition, boolean isFinalized, int heldKeyCount) throws Exception {
     fixture.setSetting(SsTableSettings.BLOCK_SIZE, "4KB");
     fixture.setSetting(SsTableSettings.BLOCKS_PER_PARTITION, blocksPerPartition);
     Range range = fixture.createRange();
+    if (!isFinalized) {
+      fixture.getOwner(range).process.resetClusterVersion();
+    }
     int cellCount = 60;
     for (int index = 1; index <= cellCount; index++) {
       Mutation.Builder put = setCell(1000, "1").toBuilder();
@@ -60,7 +65,7 @@ class CursorMemoryTest extends RangeTestBase {
       }
     }
 
-    assertThat(measureScanBytes(range)).isGreaterThan(12_000L * cellCount);
+    assertThat(measureScanBytes(range)).isGreaterThan(12_000L * heldKeyCount);
   }
 
   @Test
