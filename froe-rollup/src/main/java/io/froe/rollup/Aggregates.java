@@ -1,5 +1,6 @@
 package io.froe.rollup;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
@@ -26,15 +27,22 @@ record Aggregates(
 
   /** Returns {@link Summary#values}. */
   List<ByteString> encodeValues() {
-    return List.of(
-        encodeNumber(count),
-        sum == null || (sum instanceof BigInteger integer && integer.bitLength() >= Long.SIZE)
-            ? ByteString.EMPTY
-            : encodeNumber(sum),
-        encodeNumber(min),
-        encodeNumber(max),
-        encodeNumber(last),
-        encodeNumber(lastMicros));
+    ByteString wideSum =
+        sum instanceof BigInteger integer && integer.bitLength() >= Long.SIZE
+            ? encodeNumber(integer.shiftRight(Long.SIZE)).concat(encodeNumber(integer))
+            : ByteString.EMPTY;
+    List<ByteString> values =
+        Lists.newArrayList(
+            encodeNumber(count),
+            sum == null || !wideSum.isEmpty() ? ByteString.EMPTY : encodeNumber(sum),
+            encodeNumber(min),
+            encodeNumber(max),
+            encodeNumber(last),
+            encodeNumber(lastMicros));
+    if (!wideSum.isEmpty()) {
+      values.add(wideSum);
+    }
+    return values;
   }
 
   private static Number addSums(Number first, Number second) {

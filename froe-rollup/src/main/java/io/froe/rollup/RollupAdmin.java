@@ -167,7 +167,7 @@ public record RollupAdmin(Environment environment, FroeClient client) {
     }
   }
 
-  private static String getParent(TableDescriptor table) {
+  static String getParent(TableDescriptor table) {
     return table.getName().substring(0, table.getName().lastIndexOf("/tables/"));
   }
 

@@ -1,5 +1,6 @@
 package io.froe.rollup;
 
+import com.google.bigtable.admin.v2.CreateTableRequest;
 import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.bigtable.v2.Row;
 import io.froe.client.RowAssembler;
@@ -18,13 +19,16 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 
 /**
  * What the rollups of one server share.
  *
  * @param isTableSuspended whether a change of that table may be committed but not yet known here
+ * @param tableCreator sends one attempt to the coordinator
  * @param workerExecutor runs the blocking computations
  * @param streamExecutor runs tasks that never block
  */
@@ -35,6 +39,7 @@ public record RollupContext(
     ClusterClock clock,
     QueryCompiler compiler,
     Predicate<String> isTableSuspended,
+    BiFunction<CreateTableRequest, Duration, CompletableFuture<?>> tableCreator,
     Executor workerExecutor,
     Executor streamExecutor,
     LargeComputationQueue largeComputations) {
@@ -58,6 +63,15 @@ public record RollupContext(
       scanRows(Checkpoints.createScan(rollupTable), resolver::addRow);
     }
     return resolver.resolveCheckpoints();
+  }
+
+  /** Creates the table of checkpoints again after its deletion. Coarser rollups need it. Blocks. */
+  void createProgressTableIfAbsent(TableDescriptor rollupTable) throws IOException {
+    if (dispatcher.getRoutingTable().findTable(Checkpoints.getTableName(rollupTable)) == null) {
+      environment.await(
+          tableCreator.apply(
+              Checkpoints.describeTable(RollupAdmin.getParent(rollupTable)), REQUEST_TIMEOUT));
+    }
   }
 
   /** Blocks until {@code consumer} has had each row of {@code request}. */

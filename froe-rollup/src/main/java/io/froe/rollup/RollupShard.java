@@ -158,6 +158,11 @@ final class RollupShard {
       checkpoint.setVersion(version);
     }
     TableDescriptor source = updater.getSource();
+    long sourceVersion = updater.getSourceVersion(source);
+    if (sourceVersion != checkpoint.getSourceVersion()) {
+      reopenIntervals(0);
+      checkpoint.setSourceVersion(sourceVersion);
+    }
     if (isAheadOfClock(checkpoint)) {
       revertClockJump(source);
     }
@@ -424,6 +429,7 @@ final class RollupShard {
     try {
       // A later owner may still be about to write a summary that it computed before the position.
       range.confirmOwnership();
+      context.createProgressTableIfAbsent(range.getTable());
       environment.reachProbe("rollup.before-checkpoint");
       environment.await(
           context
@@ -435,7 +441,7 @@ final class RollupShard {
                   /* isCoalesced= */ false));
       savedCheckpoint = next;
       saveNanos = nowNanos;
-    } catch (IOException e) {
+    } catch (IOException | RuntimeException e) {
       recordFailure(e);
     }
   }

@@ -1,17 +1,21 @@
 package io.froe.rollup;
 
 import com.google.bigtable.v2.MutateRowsRequest;
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
+import io.froe.protocol.Rollup;
 import io.froe.protocol.keys.RowKeys;
 import io.froe.protocol.rollup.RollupTables;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The cells of one series and interval.
  *
- * @param values the value of each of {@link RollupTables#FAMILIES}; empty for a sum that overflows
+ * @param values the value of each of {@link RollupTables#FAMILIES}, and then the wide sum if that
+ *     changes; an empty one deletes its cell
  */
 record Summary(ByteString rowKey, ByteString qualifier, long startMicros, List<ByteString> values) {
   /** The heap of a summary and of its mutations, besides the key and the qualifier. */
@@ -26,16 +30,24 @@ record Summary(ByteString rowKey, ByteString qualifier, long startMicros, List<B
   private static final int MAX_KEY_BYTES = 4096;
 
   /** Returns a summary that deletes the stored one. */
-  static Summary createDeletion(ByteString rowKey, ByteString qualifier, long startMicros) {
+  static Summary createDeletion(
+      Rollup rollup, ByteString rowKey, ByteString qualifier, long startMicros) {
     return new Summary(
         rowKey,
         qualifier,
         startMicros,
-        Collections.nCopies(RollupTables.FAMILIES.size(), ByteString.EMPTY));
+        Collections.nCopies(RollupTables.listFamilies(rollup).size(), ByteString.EMPTY));
   }
 
   Summary withValues(List<ByteString> newValues) {
     return new Summary(rowKey, qualifier, startMicros, newValues);
+  }
+
+  /** Returns a summary that also replaces or deletes a stored wide sum. */
+  Summary withWideSum() {
+    return values.size() > RollupTables.FAMILIES.size()
+        ? this
+        : withValues(Stream.concat(values.stream(), Stream.of(ByteString.EMPTY)).toList());
   }
 
   /** Returns whether its row key is valid, and in {@code [startKey, endKey)}. */
@@ -47,7 +59,7 @@ record Summary(ByteString rowKey, ByteString qualifier, long startMicros, List<B
 
   void addMutations(MutateRowsRequest.Entry.Builder entry) {
     for (int index = 0; index < values.size(); index++) {
-      String family = RollupTables.FAMILIES.get(index);
+      String family = Iterables.get(RollupTables.FAMILIES, index, RollupTables.WIDE_SUM_FAMILY);
       if (values.get(index).isEmpty()) {
         entry
             .addMutationsBuilder()

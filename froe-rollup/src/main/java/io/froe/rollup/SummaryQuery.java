@@ -48,14 +48,33 @@ final class SummaryQuery {
       """;
 
   private static final String SAMPLE_AGGREGATES =
-      "COUNT(*), %2$s, FALSE, MIN(%1$s), MAX(%1$s), MAX_BY(%1$s, _timestamp), MAX(_timestamp)";
+      "COUNT(*), %2$s, 0, FALSE, MIN(%1$s), MAX(%1$s), MAX_BY(%1$s, _timestamp), MAX(_timestamp)";
 
   private static final String SUMMARY_AGGREGATES =
       """
-      SUM(TO_INT64(cell)), %2$s, LOGICAL_OR(cell_sum IS NULL), MIN(%1$s(cell_min)),
+      SUM(TO_INT64(cell)), %2$s, %3$s, LOGICAL_OR(%4$s), MIN(%1$s(cell_min)),
       MAX(%1$s(cell_max)), MAX_BY(%1$s(cell_last), TO_INT64(cell_last_time)),
       MAX(TO_INT64(cell_last_time))
       """;
+
+  private static final String LOW_WORD =
+      """
+      IF(LENGTH(cell_sum) = 8, TO_INT64(cell_sum),
+         IF(LENGTH(cell_wide_sum) = 16, TO_INT64(SUBSTR(cell_wide_sum, 9, 8)), NULL))
+      """;
+
+  /** The low word is read as signed, so a negative one adds 1. */
+  private static final String HIGH_WORD_SUM =
+      """
+      SUM(IF(cell_sum IS NULL AND LENGTH(cell_wide_sum) = 16,
+             TO_INT64(SUBSTR(cell_wide_sum, 1, 8))
+               + IF(TO_INT64(SUBSTR(cell_wide_sum, 9, 8)) < 0, 1, 0), 0))
+      """;
+
+  /** Says that the source has a wide sum, which only the guarded form reads. */
+  static final class WideSumException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
 
   /** The two forms of the query, which have the same result if both succeed. */
   enum Form {
@@ -67,6 +86,7 @@ final class SummaryQuery {
   private final Rollup rollup;
   private final RollupKeys keys;
   private final boolean hasIntegers;
+  private final boolean omitsWideSums;
   private final int groupColumnCount;
   private final BoundQuery query;
 
@@ -74,6 +94,7 @@ final class SummaryQuery {
     this.rollup = rollup;
     keys = new RollupKeys(rollup);
     hasIntegers = rollup.getValueType() == Rollup.ValueType.INT64;
+    omitsWideSums = hasIntegers && form == Form.VECTORIZED;
     List<String> groupColumns =
         rollup.hasKeySchema()
             ? Lists.transform(rollup.getGroupFieldIndexesList(), index -> "field_" + index + ",")
@@ -124,7 +145,7 @@ final class SummaryQuery {
   Aggregates getAggregates(Object[] row) {
     int index = groupColumnCount + 2;
     long count = (Long) row[index++];
-    Number sum = joinSum(row[index++], row[index++], (Boolean) row[index++]);
+    Number sum = joinSum(row[index++], row[index++], (Long) row[index++], (Boolean) row[index++]);
     return new Aggregates(
         count,
         sum,
@@ -140,12 +161,19 @@ final class SummaryQuery {
     String otherCells = "";
     String condition;
     if (RollupTables.isChained(rollup)) {
-      aggregates = SUMMARY_AGGREGATES.formatted(decoder, formatSums(decoder + "(cell_sum)", form));
+      boolean readsWideSums = hasIntegers && !omitsWideSums;
+      aggregates =
+          SUMMARY_AGGREGATES.formatted(
+              decoder,
+              formatSums(readsWideSums ? LOW_WORD : decoder + "(cell_sum)", form),
+              readsWideSums ? HIGH_WORD_SUM : "0",
+              (readsWideSums ? LOW_WORD : "cell_sum") + " IS NULL");
       otherCells =
-          RollupTables.FAMILIES.stream()
-              .skip(1)
-              .map(family -> ", family_%1$s[series.key] AS cell_%1$s".formatted(family))
-              .collect(Collectors.joining());
+          (readsWideSums ? RollupTables.listFamilies(rollup) : RollupTables.FAMILIES)
+              .stream()
+                  .skip(1)
+                  .map(family -> ", family_%1$s[series.key] AS cell_%1$s".formatted(family))
+                  .collect(Collectors.joining());
       condition =
           Stream.of("cell", "cell_min", "cell_max", "cell_last", "cell_last_time")
               .map(cell -> "LENGTH(" + cell + ") = 8")
@@ -211,7 +239,11 @@ final class SummaryQuery {
     return table.build();
   }
 
-  private @Nullable Number joinSum(Object lowSum, Object highSum, boolean lacksPart) {
+  private @Nullable Number joinSum(
+      Object lowSum, Object highSum, long highWordSum, boolean lacksPart) {
+    if (lacksPart && omitsWideSums) {
+      throw new WideSumException();
+    }
     if (lacksPart) {
       return null;
     }
@@ -220,7 +252,8 @@ final class SummaryQuery {
     }
     return BigInteger.valueOf((Long) highSum)
         .multiply(BigInteger.valueOf(HIGH_UNIT))
-        .add(BigInteger.valueOf((Long) lowSum));
+        .add(BigInteger.valueOf((Long) lowSum))
+        .add(BigInteger.valueOf(highWordSum).shiftLeft(Long.SIZE));
   }
 
   private static Value encodeParameter(long number) {

@@ -73,7 +73,7 @@ final class SummaryUpdater {
   ByteString updateChunk(List<KeyInterval> intervals, TimeSpan span) throws IOException {
     try {
       return updateChunk(intervals, span, SummaryQuery.Form.VECTORIZED);
-    } catch (ChunkReader.InvalidValueException e) {
+    } catch (ChunkReader.InvalidValueException | SummaryQuery.WideSumException e) {
       context.environment().reachProbe("rollup.guarded-query");
       return updateChunk(intervals, span, SummaryQuery.Form.GUARDED);
     }
@@ -169,9 +169,18 @@ final class SummaryUpdater {
     return routes.getTable();
   }
 
+  /** Changes whenever a source that is a rollup may have lost summaries. */
+  long getSourceVersion(TableDescriptor source) {
+    return RollupTables.isChained(rollup) ? source.getRollup().getCheckpointVersion() : 0;
+  }
+
   private void storeSummaries(List<KeyInterval> intervals, TimeSpan span, List<Summary> summaries)
       throws IOException {
-    TimeSpan completeSpan = span.clipStart(findFirstCompleteMicros(getSource()));
+    TableDescriptor source = getSource();
+    if (getSourceVersion(source) != checkpoint.getSourceVersion()) {
+      throw new IOException("table=" + source.getName() + " may have lost summaries meanwhile");
+    }
+    TimeSpan completeSpan = span.clipStart(findFirstCompleteMicros(source));
     if (completeSpan.isEmpty()) {
       return;
     }

@@ -39,10 +39,16 @@ final class SummaryWriter {
     if (intervals.isEmpty()) {
       return;
     }
-    List<Summary> sortedSummaries = summaries.stream().sorted(Summary.ORDER).toList();
-    context.scanRows(
-        createScan(intervals, span, RowFilter.newBuilder().setPassAllFilter(true)),
-        row -> deleteObsoleteInParts(row, span, sortedSummaries));
+    List<Summary> sortedSummaries = new ArrayList<>(summaries);
+    sortedSummaries.sort(Summary.ORDER);
+    // Wide sums are rare, so only the stored ones get a tombstone.
+    for (String family : List.of(RollupTables.COUNT_FAMILY, RollupTables.WIDE_SUM_FAMILY)) {
+      if (RollupTables.listFamilies(range.getTable().getRollup()).contains(family)) {
+        context.scanRows(
+            createScan(family, intervals, span, RowFilter.newBuilder().setPassAllFilter(true)),
+            row -> deleteObsoleteInParts(row, span, sortedSummaries));
+      }
+    }
     for (Summary summary : sortedSummaries) {
       addSummary(summary);
     }
@@ -50,7 +56,7 @@ final class SummaryWriter {
   }
 
   private ReadRowsRequest createScan(
-      List<KeyInterval> intervals, TimeSpan span, RowFilter.Builder cellFilter) {
+      String family, List<KeyInterval> intervals, TimeSpan span, RowFilter.Builder cellFilter) {
     ReadRowsRequest.Builder request =
         ReadRowsRequest.newBuilder().setTableName(range.getTable().getName());
     for (KeyInterval interval : intervals) {
@@ -61,7 +67,7 @@ final class SummaryWriter {
           .setEndKeyOpen(interval.getEndKey());
     }
     RowFilter.Chain.Builder filters = request.getFilterBuilder().getChainBuilder();
-    filters.addFiltersBuilder().setFamilyNameRegexFilter(RollupTables.COUNT_FAMILY);
+    filters.addFiltersBuilder().setFamilyNameRegexFilter(family);
     filters
         .addFiltersBuilder()
         .getTimestampRangeFilterBuilder()
@@ -82,22 +88,23 @@ final class SummaryWriter {
             .setStartKey(firstPart.getKey())
             .setEndKey(firstPart.getKey().concat(ByteString.copyFrom(new byte[1])))
             .build();
+    String family = firstPart.getFamilies(0).getName();
     Queue<Row> parts = new ArrayDeque<>(List.of(firstPart));
     while (!parts.isEmpty()) {
       Row part = parts.remove();
       deleteObsolete(part, sortedSummaries);
       List<Column> columns = part.getFamilies(0).getColumnsList();
       if (columns.stream().mapToInt(Column::getCellsCount).sum() == MAX_CELLS_PER_READ) {
-        RowFilter.Builder rest = selectCellsAfter(columns.get(columns.size() - 1));
-        context.scanRows(createScan(List.of(rowKeys), span, rest), parts::add);
+        RowFilter.Builder rest = selectCellsAfter(family, columns.get(columns.size() - 1));
+        context.scanRows(createScan(family, List.of(rowKeys), span, rest), parts::add);
       }
     }
   }
 
   /** Passes the older cells of {@code column}, and all later columns. */
-  private static RowFilter.Builder selectCellsAfter(Column column) {
+  private static RowFilter.Builder selectCellsAfter(String family, Column column) {
     ByteString qualifier = column.getQualifier();
-    ColumnRange.Builder columns = ColumnRange.newBuilder().setFamilyName(RollupTables.COUNT_FAMILY);
+    ColumnRange.Builder columns = ColumnRange.newBuilder().setFamilyName(family);
     RowFilter.Builder laterColumns =
         RowFilter.newBuilder()
             .setColumnRangeFilter(columns.clone().setStartQualifierOpen(qualifier));
@@ -130,10 +137,16 @@ final class SummaryWriter {
       for (Cell cell : column.getCellsList()) {
         Summary deletion =
             Summary.createDeletion(
-                storedRow.getKey(), column.getQualifier(), cell.getTimestampMicros());
-        if (Collections.binarySearch(sortedSummaries, deletion, Summary.ORDER) < 0) {
+                range.getTable().getRollup(),
+                storedRow.getKey(),
+                column.getQualifier(),
+                cell.getTimestampMicros());
+        int index = Collections.binarySearch(sortedSummaries, deletion, Summary.ORDER);
+        if (index < 0) {
           context.environment().reachProbe("rollup.summary-deleted");
           addSummary(deletion);
+        } else if (storedRow.getFamilies(0).getName().equals(RollupTables.WIDE_SUM_FAMILY)) {
+          sortedSummaries.set(index, sortedSummaries.get(index).withWideSum());
         }
       }
     }

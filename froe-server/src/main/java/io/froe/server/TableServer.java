@@ -363,7 +363,12 @@ public final class TableServer {
                 .anyMatch(range -> range.getDescriptor().getStartKey().isEmpty()),
         (update, timeout) ->
             locator.forwardCall(AdminServiceGrpc.getUpdateTableOptionsMethod(), update, timeout));
-    RollupHost rollups = HostedTargetRange.startRollups(hosting, dataApi.getReservedDispatcher());
+    RollupHost rollups =
+        HostedTargetRange.startRollups(
+            hosting,
+            dataApi.getReservedDispatcher(),
+            (request, timeout) ->
+                locator.forwardCall(AdminServiceGrpc.getCreateTableMethod(), request, timeout));
     condition =
         () ->
             ServerCondition.newBuilder()

@@ -48,10 +48,10 @@ public final class RollupRules {
                 .getTable()
                 .getColumnFamiliesMap()
                 .keySet()
-                .containsAll(RollupTables.FAMILIES),
+                .containsAll(RollupTables.listFamilies(rollup)),
         INVALID_ARGUMENT,
         "a rollup needs the families %s, and cannot be a metrics table",
-        RollupTables.FAMILIES);
+        RollupTables.listFamilies(rollup));
     return rollup.toBuilder()
         .setFirstCompleteMicros(
             RollupTables.findFirstCoveredMicros(rollup, source, catalog.getRetentionTimeMicros()))

@@ -35,6 +35,12 @@ public final class RollupTables {
       ImmutableList.of(
           COUNT_FAMILY, SUM_FAMILY, MIN_FAMILY, MAX_FAMILY, LAST_FAMILY, LAST_TIME_FAMILY);
 
+  /** Has a sum of integers that exceeds 64 bits, as 16 big-endian bytes. */
+  public static final String WIDE_SUM_FAMILY = "wide_sum";
+
+  private static final ImmutableList<String> INTEGER_FAMILIES =
+      ImmutableList.<String>builder().addAll(FAMILIES).add(WIDE_SUM_FAMILY).build();
+
   /** Exceeds the offset between two servers' clocks, by which cells may expire early. */
   private static final long EXPIRY_MARGIN_MICROS = TimeUnit.MINUTES.toMicros(1);
 
@@ -44,6 +50,11 @@ public final class RollupTables {
   private static final int MAX_DEFINITION_BYTES = 32 << 10;
 
   private RollupTables() {}
+
+  /** Returns the families of the rollup's table, and of its source if that is a rollup. */
+  public static ImmutableList<String> listFamilies(Rollup rollup) {
+    return rollup.getValueType() == Rollup.ValueType.INT64 ? INTEGER_FAMILIES : FAMILIES;
+  }
 
   /** Throws an {@link IllegalArgumentException} that names the invalid part of {@code rollup}. */
   public static void checkDefinition(Rollup rollup) {
@@ -87,7 +98,7 @@ public final class RollupTables {
   /** Returns why {@code source}, which has the rollup's table id, cannot be summarized. */
   public static Optional<String> findSourceProblem(Rollup rollup, TableDescriptor source) {
     List<FamilyDescriptor> families = listSourceFamilies(rollup, source);
-    if (families.size() != (isChained(rollup) ? FAMILIES.size() : 1)) {
+    if (families.size() != (isChained(rollup) ? listFamilies(rollup).size() : 1)) {
       return Optional.of(
           "table=%s lacks a family that the rollup reads".formatted(source.getName()));
     }
@@ -174,7 +185,7 @@ public final class RollupTables {
         .filter(
             family ->
                 isChained(rollup)
-                    ? FAMILIES.contains(family.getName())
+                    ? listFamilies(rollup).contains(family.getName())
                     : family.getId() == rollup.getSourceFamilyId())
         .toList();
   }
@@ -182,7 +193,7 @@ public final class RollupTables {
   /** Returns the schema of a rollup's table, with {@code gcRule} in each family. */
   public static Table describeTable(Rollup rollup, TableDescriptor source, GcRule gcRule) {
     Table.Builder table = Table.newBuilder().setGranularity(Table.TimestampGranularity.MICROS);
-    for (String family : FAMILIES) {
+    for (String family : listFamilies(rollup)) {
       table.putColumnFamilies(family, ColumnFamily.newBuilder().setGcRule(gcRule).build());
     }
     if (rollup.hasKeySchema()) {

@@ -1,5 +1,6 @@
 package io.froe.server.rollup;
 
+import com.google.bigtable.admin.v2.CreateTableRequest;
 import com.google.bigtable.v2.MutateRowsRequest;
 import io.froe.client.dispatch.Dispatcher;
 import io.froe.protocol.KeyInterval;
@@ -19,12 +20,18 @@ import io.froe.storage.range.Range;
 import io.froe.storage.range.admission.WriteOutcome;
 import io.froe.storage.range.context.RangeContext;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 
 /** A range of a rollup's table on this server. */
 public record HostedTargetRange(RangeHost host, Range range) implements TargetRange {
   /** Starts the rollups of the ranges that {@code hosting} gets. */
-  public static RollupHost startRollups(RangeHosting hosting, Dispatcher dispatcher) {
+  public static RollupHost startRollups(
+      RangeHosting hosting,
+      Dispatcher dispatcher,
+      BiFunction<CreateTableRequest, Duration, CompletableFuture<?>> tableCreator) {
     RangeContext ranges = hosting.getRangeContext();
     Environment environment = ranges.getEnvironment();
     return RollupHost.start(
@@ -35,6 +42,7 @@ public record HostedTargetRange(RangeHost host, Range range) implements TargetRa
             ranges.getClock(),
             new QueryCompiler(),
             name -> ranges.getSuspendedTableNames().contains(name),
+            tableCreator,
             environment.createExecutor("rollup", Math.max(4, environment.getProcessorCount() / 4)),
             environment.createExecutor("rollup-stream", 1),
             new LargeComputationQueue()),

@@ -16,6 +16,7 @@ import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.bigtable.v2.Row;
 import com.google.common.base.Joiner;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.froe.cli.replication.ReplicatedTable;
@@ -249,11 +250,46 @@ final class RollupTest {
 
   @Test
   void computesTheSummariesAgainAfterTheirAcceptedLoss() throws IOException {
+    String owner = summarizeDevicesInSmallLogFiles(/* maxAge= */ null);
+    List<String> expectedLines = readSummaries();
+    assertThat(expectedLines).hasSize(20);
+
+    acceptLossOfSummaries(owner);
+
+    assertSummaries(expectedLines.toArray(String[]::new));
+    assertThat(createAdmin().awaitCurrent(rollup, DELAY)).isTrue();
+  }
+
+  @Test
+  void keepsACoarseSummaryAfterItsSourceHasLostExpiredOnes() throws IOException {
+    String owner = summarizeDevicesInSmallLogFiles(Duration.ofHours(5));
+    TableDescriptor fineRollup = rollup;
+    createCoarseRollup();
+    moveTable(rollup.getName(), cluster.getServerNames().get(1));
+    simulation.runFor(DELAY);
+    List<String> expectedLines = readSummaries();
+    assertThat(expectedLines).singleElement().asString().startsWith("a 20 190 ");
+    advanceClocks(hourMicros + (5 * 60 + 30) * MINUTE_MICROS);
+
+    acceptLossOfSummaries(owner);
+
+    simulation.runFor(Duration.ofSeconds(45));
+    assertSummaries(expectedLines.toArray(String[]::new));
+    assertThat(createAdmin().awaitCurrent(rollup, DELAY)).isTrue();
+    rollup = fineRollup;
+    assertThat(readSummaries()).hasSizeLessThan(20);
+  }
+
+  /** Returns the server that has only the rollup. */
+  private String summarizeDevicesInSmallLogFiles(@Nullable Duration maxAge) throws IOException {
     startCluster(
         SimulatedCluster.createBuilder(41)
             .putSetting("standby.group-size", "0")
             .putSetting("log.file-size", "1KB")
             .putSetting("log.max-files", "1000"));
+    if (maxAge != null) {
+      setMaxAge(maxAge);
+    }
     createRollup(HOUR, Rollup.ValueType.INT64);
     String owner = cluster.getServerNames().get(0);
     moveTable(SAMPLES, cluster.getServerNames().get(1));
@@ -264,8 +300,10 @@ final class RollupTest {
       simulation.runFor(Duration.ofSeconds(4));
     }
     simulation.runFor(DELAY);
-    List<String> expectedLines = readSummaries();
-    assertThat(expectedLines).hasSize(20);
+    return owner;
+  }
+
+  private void acceptLossOfSummaries(String owner) throws IOException {
     long incarnation = cluster.getAdmin().findIncarnation(owner);
     SimulatedHdfs hdfs = cluster.getHdfs();
     for (String path : hdfs.listFiles(StorePaths.getLogDirectory(incarnation))) {
@@ -278,9 +316,6 @@ final class RollupTest {
     simulation.runFor(Duration.ofSeconds(15));
 
     assertThat(cluster.getAdmin().acceptLoss(incarnation).getIsAccepted()).isTrue();
-
-    assertSummaries(expectedLines.toArray(String[]::new));
-    assertThat(createAdmin().awaitCurrent(rollup, DELAY)).isTrue();
   }
 
   @ParameterizedTest
@@ -398,9 +433,6 @@ final class RollupTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/chained-sum-is-absent.md",
-      withExceptions = AssertionError.class)
   void keepsACoarseSumThatFitsAlthoughAFinerOneOverflows() throws IOException {
     startCluster(SimulatedCluster.createBuilder(41));
     putSample("a#1#day", 1, Long.MAX_VALUE);
@@ -411,6 +443,51 @@ final class RollupTest {
     createCoarseRollup();
 
     assertSummaries("a 3 %1$d -1 %1$d -1".formatted(Long.MAX_VALUE));
+  }
+
+  @Test
+  void addsWideSumsOfBothSignsAndDeletesThoseThatFitAgain() throws IOException {
+    startCluster(SimulatedCluster.createBuilder(41));
+    for (int minute = 1; minute <= 5; minute++) {
+      putSample("a#1#day", minute, Long.MAX_VALUE);
+      putSample("a#2#day", minute + 5, Long.MIN_VALUE);
+    }
+    createRollup(HOUR, Rollup.ValueType.INT64);
+    createCoarseRollup();
+    assertSummaries("a 10 -5 %1$d %2$d %1$d".formatted(Long.MIN_VALUE, Long.MAX_VALUE));
+    assertThat(readWideSums())
+        .containsExactly("00000000000000027ffffffffffffffb", "fffffffffffffffd8000000000000000");
+
+    for (int minute = 1; minute <= 5; minute++) {
+      putSample("a#1#day", minute, 1);
+    }
+    deleteRow("a#2#day");
+
+    assertSummaries("a 5 5 1 1 1");
+    assertThat(readWideSums()).isEmpty();
+  }
+
+  private List<Object> readWideSums() throws IOException {
+    String sql =
+        "SELECT TO_HEX(wide_sum['heat']) FROM summaries WHERE wide_sum['heat'] IS NOT NULL";
+    return Lists.transform(
+        simulation.await(cluster.getClient().executeQuery(INSTANCE, sql, Map.of())).rows(),
+        row -> row.get(0));
+  }
+
+  @Test
+  void continuesACoarseRollupAfterTheProgressTableIsDeleted() throws IOException {
+    startCluster(SimulatedCluster.createBuilder(41));
+    createRollup(HOUR, Rollup.ValueType.INT64);
+    createCoarseRollup();
+    assertSummaries();
+    simulation.await(cluster.getClient().deleteTable(INSTANCE + "/tables/froe-rollup-progress"));
+
+    putSample("a#1#day", 180, 1);
+    advanceClocks(hourMicros + 241 * MINUTE_MICROS);
+
+    assertSummaries("a 1 1 1 1 1");
+    assertThat(findCondition("sites").getError()).isEmpty();
   }
 
   @Test
