@@ -254,7 +254,8 @@ public final class ReplicationCommand {
       name = "export",
       description =
           "Print the writes that the site at --endpoint had not replicated when the other was last"
-              + " promoted by force, in the form of `froe changes`.",
+              + " promoted by force, in the form of `froe changes`. After `stop`, name the table"
+              + " that has them, TABLE-unreplicated-GENERATION.",
       footer = "  froe replication export telemetry --json > unreplicated.jsonl")
   void exportUnreplicatedWrites(
       @Parameters(paramLabel = "TABLE", description = TableName.DESCRIPTION) String name,

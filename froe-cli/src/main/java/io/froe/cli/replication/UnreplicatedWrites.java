@@ -7,6 +7,7 @@ import io.froe.protocol.Replication;
 import io.froe.protocol.RowChange;
 import io.froe.protocol.replication.ReplicationStates;
 import java.io.IOException;
+import java.util.regex.Pattern;
 
 /** Reads the table in which a former primary has kept the writes that its replica never got. */
 public final class UnreplicatedWrites {
@@ -15,10 +16,13 @@ public final class UnreplicatedWrites {
     void acceptChange(RowChange change) throws IOException;
   }
 
+  private static final Pattern TABLE_NAME = Pattern.compile(".+-unreplicated-[-0-9]+");
+
   private UnreplicatedWrites() {}
 
   /**
-   * Returns the number of changes. Their table exists only if there is one.
+   * Returns the number of changes. Their table exists only if there is one. {@code table} may also
+   * be that table itself.
    *
    * @throws FroeException after the last change: with FAILED_PRECONDITION if the site is still
    *     saving changes, and with DATA_LOSS if it could save only the cells of some
@@ -26,7 +30,22 @@ public final class UnreplicatedWrites {
   @CanIgnoreReturnValue
   public static long readChanges(ReplicatedTable table, ChangeConsumer consumer)
       throws IOException {
-    Replication replication = table.fetchListedStatus().getTable().getReplication();
+    Replication replication;
+    try {
+      replication = table.fetchListedStatus().getTable().getReplication();
+    } catch (FroeException e) {
+      if (e.getCode() != Code.FAILED_PRECONDITION || !TABLE_NAME.matcher(table.name()).matches()) {
+        throw e;
+      }
+      // After a stop, no table refers to the saved writes.
+      String fullName =
+          table.client().getRoutingTable().getTables().stream()
+              .map(routes -> routes.getTable().getName())
+              .filter(name -> name.equals(table.name()) || name.endsWith("/tables/" + table.name()))
+              .findFirst()
+              .orElseThrow(() -> e);
+      replication = Replication.newBuilder().setUnreplicatedTable(fullName).build();
+    }
     String tableName = replication.getUnreplicatedTable();
     if (tableName.isEmpty() && ReplicationStates.isPrimary(replication)) {
       throw new FroeException(
@@ -35,7 +54,11 @@ public final class UnreplicatedWrites {
     }
     boolean isRejoining = ReplicationStates.isRejoining(replication);
     UnreplicatedTableReader reader =
-        new UnreplicatedTableReader(table, tableName, isRejoining, consumer);
+        new UnreplicatedTableReader(
+            table,
+            tableName,
+            /* isIncomplete= */ isRejoining || replication.getGeneration() == 0,
+            consumer);
     if (!tableName.isEmpty() && hasTable(table, tableName)) {
       reader.readTable();
     }

@@ -13,6 +13,7 @@ import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest.Modification;
 import com.google.bigtable.v2.Mutation;
 import com.google.bigtable.v2.Row;
 import com.google.rpc.Code;
+import io.froe.cli.replication.ReplicatedTable;
 import io.froe.cli.replication.UnreplicatedWrites;
 import io.froe.protocol.AdminServiceGrpc;
 import io.froe.protocol.PeerObservation;
@@ -54,6 +55,27 @@ class RejoinTest {
       pair.setLinkOpen(true);
 
       pair.verifyReplica(pair.second);
+    }
+  }
+
+  @Test
+  void exportsTheSavedWritesByTheirTableAfterAStop() throws IOException {
+    try (TablePair pair = new TablePair(1)) {
+      pair.startStreaming();
+      pair.setLinkOpen(false);
+      pair.table.putRow("acknowledged", "value");
+      List<List<Mutation>> expectedChanges = promoteAndExport(pair);
+      assertThat(expectedChanges).hasSize(1);
+      ReplicatedTable table = pair.openTable(pair.first);
+      String name = table.fetchStatus().getTable().getReplication().getUnreplicatedTable();
+      table.detachTable();
+
+      List<List<Mutation>> changes = new ArrayList<>();
+      UnreplicatedWrites.readChanges(
+          new ReplicatedTable(table.environment(), table.client(), name.replaceFirst(".*/", "")),
+          change -> changes.add(change.getMutationsList()));
+
+      assertThat(changes).isEqualTo(expectedChanges);
     }
   }
 
