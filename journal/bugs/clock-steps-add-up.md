@@ -12,6 +12,6 @@ A sum of under a minute decays by 500 ppm, or 43 s a day, which is the highest d
 
 Version 5 cannot read the two new fields, so before finalization a takeover still forgets a sum of under a minute.
 
-**Test.** `RetentionTimeTest.hidesNoCellAfterStepsThatTheRetentionTimeHasFollowed`, `addsUpStepsAcrossTakeovers` and `needsNoOperatorForStepsThatAreCorrected`. None runs long enough to show the decay.
+**Test.** `RetentionTimeTest.subtractsTheDriftFromTheSumOfSteps` has the decay. `RetentionTimeTest.hidesNoCellAfterStepsThatTheRetentionTimeHasFollowed`, `addsUpStepsAcrossTakeovers` and `needsNoOperatorForStepsThatAreCorrected`. None runs long enough to show the decay.
 
 **Cost.** Reasoned: one catalog record for each step of over 2 s. Two right corrections of 40 s within an hour now need `admin accept-time`, like one of 80 s.

@@ -133,6 +133,19 @@ final class RetentionTimeTest {
     assertThat(table.awaitCode(table.startRuleChange(Duration.ofDays(60)))).isEqualTo(Code.OK);
   }
 
+  /** The sum is 60.5 s without the decay, which takes 1 s of it in each 2,000 s. */
+  @ParameterizedTest
+  @CsvSource({"60,FAILED_PRECONDITION", "1400,OK"})
+  @Tag("full")
+  void subtractsTheDriftFromTheSumOfSteps(int pauseSeconds, Code expectedCode) throws IOException {
+    setClocks(Duration.ofSeconds(31), Duration.ZERO);
+    simulation.runFor(Duration.ofSeconds(pauseSeconds));
+    setClocks(Duration.ofMillis(60_500), Duration.ZERO);
+    simulation.runFor(Duration.ofSeconds(40));
+
+    assertThat(table.awaitCode(table.startRuleChange(Duration.ofDays(60)))).isEqualTo(expectedCode);
+  }
+
   @Test
   void hidesNoCellAfterTheCorrectionOfARegressionOvershoots() throws IOException {
     setClocks(Duration.ofMinutes(-5), Duration.ZERO);
