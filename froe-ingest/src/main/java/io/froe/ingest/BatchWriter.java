@@ -1,13 +1,17 @@
 package io.froe.ingest;
 
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
+import static java.net.HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
 
+import com.google.rpc.Code;
+import io.froe.client.status.FroeException;
 import io.froe.ingest.format.SampleSink;
 import io.froe.metrics.SampleBatch;
 import io.froe.metrics.WriteResult;
 import io.froe.rpc.server.http.HttpFailure;
 import io.froe.rpc.server.http.Response;
 import io.froe.runtime.Environment;
+import io.froe.runtime.Failures;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -148,8 +152,22 @@ final class BatchWriter implements SampleSink {
     return request
         .backend
         .store()
-        .writeBatch(batch, request.computeDeadline(), request.exchange.getCaller())
+        .writeBatch(
+            batch,
+            request.memory.getReservedBytes(),
+            request.computeDeadline(),
+            request.exchange.getCaller())
+        .exceptionally(BatchWriter::convertFailure)
         .thenAccept(this::addResult);
+  }
+
+  /** Only this failure of a batch recurs in each repeat. */
+  private static WriteResult convertFailure(Throwable failure) {
+    Throwable cause = Failures.unwrapFailure(failure);
+    if (cause instanceof FroeException e && e.getCode() == Code.RESOURCE_EXHAUSTED) {
+      throw new HttpFailure(HTTP_ENTITY_TOO_LARGE, e.getStatus().getMessage());
+    }
+    throw new CompletionException(cause);
   }
 
   private void addResult(WriteResult result) {

@@ -12,15 +12,18 @@ import io.froe.runtime.Environment;
 import io.froe.server.TableServer;
 import io.froe.transport.security.AccessRole;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** The paths through which collectors write to a table server, and Prometheus reads from it. */
 public final class CollectorApi {
   private static final List<String> POST = List.of("POST");
   private static final List<String> GET_AND_POST = List.of("GET", "POST");
+  private static final Duration MEMORY_RETRY_DELAY = Duration.ofMillis(100);
 
   private final Environment environment;
   private final HttpPort port;
@@ -29,6 +32,9 @@ public final class CollectorApi {
   // A queued task holds a memory reservation, which bounds the queues.
   private final Executor writeThreads;
   private final Executor readThreads;
+
+  /** Repeats the reads that lacked memory, one at a time. Together, each would fail again. */
+  private final Executor largeReadThread;
 
   /** Runs on a pool once the body has arrived, and may block. */
   private interface Endpoint {
@@ -46,6 +52,7 @@ public final class CollectorApi {
     // A write of several batches occupies its thread while it waits for all but the last.
     writeThreads = environment.createExecutor("ingest", 2 * environment.getProcessorCount());
     readThreads = environment.createExecutor("metric-read", 4 * environment.getProcessorCount());
+    largeReadThread = environment.createExecutor("large-metric-read", 1);
   }
 
   /** Adds the paths. They answer 503 until {@code dataAccess} has completed. */
@@ -86,14 +93,49 @@ public final class CollectorApi {
 
   private void addRead(
       String path, List<String> methods, Protocol protocol, BlockingEndpoint blocking) {
-    Endpoint endpoint =
-        request -> CompletableFuture.completedFuture(blocking.handleRequest(request));
+    Endpoint endpoint = request -> startRead(request, blocking);
     port.addRoute(
         path,
         new Route(
             methods,
             AccessRole.READ,
             exchange -> serveRequest(exchange, protocol, readThreads, endpoint)));
+  }
+
+  private CompletableFuture<Response> startRead(CollectorRequest request, BlockingEndpoint endpoint)
+      throws IOException {
+    long deadlineNanos = request.computeDeadline();
+    Response response = tryRead(request, endpoint, deadlineNanos);
+    if (response != null) {
+      return CompletableFuture.completedFuture(response);
+    }
+    return Environment.submitTask(
+        largeReadThread,
+        () -> {
+          while (true) {
+            request.checkSenderWaits();
+            Response repeated = tryRead(request, endpoint, deadlineNanos);
+            if (repeated != null) {
+              return repeated;
+            }
+            environment.sleep(MEMORY_RETRY_DELAY);
+          }
+        });
+  }
+
+  /** Returns null if other work holds the memory, and the deadline has not passed. */
+  private @Nullable Response tryRead(
+      CollectorRequest request, BlockingEndpoint endpoint, long deadlineNanos) throws IOException {
+    long bodyBytes = request.memory.getReservedBytes();
+    try {
+      return endpoint.handleRequest(request);
+    } catch (IOException | RuntimeException e) {
+      if (!request.hasLackedMemory() || environment.getMonotonicNanos() - deadlineNanos >= 0) {
+        throw e;
+      }
+      request.resetAttempt(bodyBytes);
+      return null;
+    }
   }
 
   private CompletableFuture<Response> serveRequest(

@@ -44,6 +44,7 @@ final class CollectorRequest {
   final RequestMemory memory;
   final RequestBody body;
   private volatile WorkTracker.@Nullable Attempt attempt;
+  private @Nullable MetricReader reader;
 
   CollectorRequest(Backend backend, Protocol protocol, Exchange exchange, Executor threads) {
     this.threads = threads;
@@ -126,7 +127,19 @@ final class CollectorRequest {
   }
 
   MetricReader openReader() throws IOException {
-    return backend.store().openReader(resolveTable(), computeDeadline());
+    reader = backend.store().openReader(resolveTable(), computeDeadline());
+    return reader;
+  }
+
+  /** Returns whether the last attempt of a read has failed because other work held the memory. */
+  boolean hasLackedMemory() {
+    return memory.hasLackedMemory() || (reader != null && reader.hasLackedMemory());
+  }
+
+  /** Frees the memory of a failed attempt, except for {@code bodyBytes}. */
+  void resetAttempt(long bodyBytes) {
+    memory.resetTo(bodyBytes);
+    reader = null;
   }
 
   /** Returns the parameters of the form in the body, and then those of the query string. */

@@ -11,6 +11,7 @@ import java.util.Arrays;
 final class RequestMemory {
   private final MemoryBudget budget;
   private long reservedBytes;
+  private boolean hasLackedMemory;
 
   RequestMemory(MemoryBudget budget) {
     this.budget = budget;
@@ -18,6 +19,21 @@ final class RequestMemory {
 
   long getMaxBytes() {
     return budget.getMaxBytes();
+  }
+
+  long getReservedBytes() {
+    return reservedBytes;
+  }
+
+  /** Returns whether other work has held memory that it needed, since {@link #resetTo}. */
+  boolean hasLackedMemory() {
+    return hasLackedMemory;
+  }
+
+  /** Returns to an earlier {@link #getReservedBytes}. */
+  void resetTo(long byteCount) {
+    releaseBytes(reservedBytes - byteCount);
+    hasLackedMemory = false;
   }
 
   /** Throws an {@link HttpFailure} whose status says whether a repeat can succeed. */
@@ -28,6 +44,7 @@ final class RequestMemory {
           "the request needs over maxMemoryBytes=" + getMaxBytes() + " at this server.memory");
     }
     if (!budget.tryReserveBytes(byteCount)) {
+      hasLackedMemory = true;
       throw new HttpFailure(
           HTTP_UNAVAILABLE,
           "the server is overloaded: " + budget + " and lacks requiredBytes=" + byteCount);

@@ -15,10 +15,18 @@ final class CallMemory implements AutoCloseable {
   private final MemoryBudget budget;
   private final MemoryReservation reservation;
   private final String limitAdvice;
+  private final long heldBytes;
   private long usedBytes;
+  private boolean hasLackedMemory;
 
   /** {@code limitAdvice} ends the error for a call that can never fit {@code budget}. */
   CallMemory(MemoryBudget budget, String limitAdvice) {
+    this(budget, limitAdvice, /* heldBytes= */ 0);
+  }
+
+  /** The same request holds {@code heldBytes} of {@code budget} elsewhere. */
+  CallMemory(MemoryBudget budget, String limitAdvice, long heldBytes) {
+    this.heldBytes = heldBytes;
     this.limitAdvice = limitAdvice;
     this.budget = budget;
     reservation = new MemoryReservation(budget);
@@ -26,6 +34,11 @@ final class CallMemory implements AutoCloseable {
 
   long getUsedBytes() {
     return usedBytes;
+  }
+
+  /** Returns whether other work has held memory that it needed. */
+  boolean hasLackedMemory() {
+    return hasLackedMemory;
   }
 
   void reserveString(String text) throws FroeException {
@@ -38,14 +51,15 @@ final class CallMemory implements AutoCloseable {
     if (missingBytes <= 0 || reservation.tryAddBytes(missingBytes + MIN_RESERVATION_BYTES)) {
       return;
     }
-    throw usedBytes + MIN_RESERVATION_BYTES > budget.getMaxBytes()
-        ? new FroeException(
+    hasLackedMemory = heldBytes + usedBytes + MIN_RESERVATION_BYTES <= budget.getMaxBytes();
+    throw hasLackedMemory
+        ? new FroeException(Code.UNAVAILABLE, "other work holds the memory: " + budget)
+        : new FroeException(
             Code.RESOURCE_EXHAUSTED,
             "the request needs over maxBytes="
                 + budget.getMaxBytes()
                 + " of memory; "
-                + limitAdvice)
-        : new FroeException(Code.UNAVAILABLE, "other work holds the memory: " + budget);
+                + limitAdvice);
   }
 
   @Override

@@ -9,6 +9,8 @@ import io.froe.client.status.FroeException;
 import io.froe.protocol.metrics.MetricTables;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -27,10 +29,13 @@ public final class MetricReader implements AutoCloseable {
   private final TableScanner scanner;
   private final CallMemory memory;
 
-  /** Otherwise each read scans the rows of its metrics, or all rows. */
-  private final boolean isIndexComplete;
+  /**
+   * Tests whether the index has been complete since this reader was opened. Otherwise a read scans
+   * the rows of its metrics, or all rows. It is tested again after the index is read.
+   */
+  private final BooleanSupplier isIndexComplete;
 
-  MetricReader(TableScanner scanner, CallMemory memory, boolean isIndexComplete) {
+  MetricReader(TableScanner scanner, CallMemory memory, BooleanSupplier isIndexComplete) {
     this.isIndexComplete = isIndexComplete;
     this.scanner = scanner;
     this.memory = memory;
@@ -64,6 +69,11 @@ public final class MetricReader implements AutoCloseable {
     memory.reserveBytes(byteCount);
   }
 
+  /** Returns whether a read has failed because other work held the memory. */
+  public boolean hasLackedMemory() {
+    return memory.hasLackedMemory();
+  }
+
   @Override
   public void close() {
     memory.close();
@@ -72,9 +82,12 @@ public final class MetricReader implements AutoCloseable {
   private List<String> listTexts(
       String indexedLabel, Selector selector, Function<Series, Stream<String>> extractor)
       throws IOException {
-    if (selector.matchers().isEmpty() && isIndexComplete) {
-      return List.copyOf(
-          new IndexReader(scanner, memory, selector).listValues(indexedLabel, value -> true));
+    if (selector.matchers().isEmpty() && isIndexComplete.getAsBoolean()) {
+      Set<String> values =
+          new IndexReader(scanner, memory, selector).listValues(indexedLabel, value -> true);
+      if (isIndexComplete.getAsBoolean()) {
+        return List.copyOf(values);
+      }
     }
     return findSeries(selector).stream()
         .flatMap(extractor)
@@ -105,10 +118,12 @@ public final class MetricReader implements AutoCloseable {
   }
 
   private Iterable<RowRange> selectRows(IndexReader index, Selector selector) throws IOException {
-    if (isIndexComplete) {
-      return Iterables.transform(
-          index.findLocators(),
-          locator -> Days.selectRows(locator + SampleKeys.DELIMITER, selector));
+    if (isIndexComplete.getAsBoolean()) {
+      Set<String> locators = index.findLocators();
+      if (isIndexComplete.getAsBoolean()) {
+        return Iterables.transform(
+            locators, locator -> Days.selectRows(locator + SampleKeys.DELIMITER, selector));
+      }
     }
     List<String> metricNames = index.findMetricNames();
     return metricNames == null

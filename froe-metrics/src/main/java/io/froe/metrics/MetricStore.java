@@ -79,12 +79,13 @@ public final class MetricStore {
   /**
    * Encodes the valid samples of {@code batch} on this thread, and writes them. Never blocks.
    *
-   * <p>It fails with RESOURCE_EXHAUSTED if the postings can never fit in memory. Each other failure
-   * is transient: a {@link FroeException} with UNAVAILABLE, after which any of the samples may be
-   * stored, and all must be written again. Cancellation prevents further attempts.
+   * <p>It fails with RESOURCE_EXHAUSTED if the postings can never fit in memory beside the {@code
+   * heldBytes} that the request has reserved. Each other failure is transient: a {@link
+   * FroeException} with UNAVAILABLE, after which any of the samples may be stored, and all must be
+   * written again. Cancellation prevents further attempts.
    */
   public CompletableFuture<WriteResult> writeBatch(
-      SampleBatch batch, long deadlineNanos, @Nullable RemoteCaller caller) {
+      SampleBatch batch, long heldBytes, long deadlineNanos, @Nullable RemoteCaller caller) {
     if (batch.needsClusterTime()) {
       return createFailure(
           Code.UNAVAILABLE,
@@ -92,7 +93,9 @@ public final class MetricStore {
     }
     CallMemory indexMemory =
         new CallMemory(
-            memory.getBudget(MemoryUse.COLLECTOR_REQUESTS), "send fewer new series at once");
+            memory.getBudget(MemoryUse.COLLECTOR_REQUESTS),
+            "send fewer new series at once",
+            heldBytes);
     try {
       return startWrite(batch, deadlineNanos, caller, indexMemory);
     } catch (RuntimeException e) {
@@ -149,7 +152,7 @@ public final class MetricStore {
         new CallMemory(
             memory.getBudget(MemoryUse.QUERIES),
             "select fewer series or a shorter time, or raise query.memory-fraction"),
-        /* isIndexComplete= */ table.getIndexRepairVersion() == 0);
+        /* isIndexComplete= */ () -> table.getIndexRepairVersion() == 0 && hasSameVersion(table));
   }
 
   /** Even a refusal is transient: the next batch is checked against the table as it is then. */
@@ -167,9 +170,10 @@ public final class MetricStore {
 
   /** The suspension is read first, because it ends after the routes have the new version. */
   private boolean isCurrent(TableDescriptor table) {
-    if (isTableSuspended.test(table.getName())) {
-      return false;
-    }
+    return !isTableSuspended.test(table.getName()) && hasSameVersion(table);
+  }
+
+  private boolean hasSameVersion(TableDescriptor table) {
     TableRoutes routes = dispatcher.getRoutingTable().findTable(table.getName());
     return routes != null
         && routes.getTable().getId() == table.getId()

@@ -14,6 +14,9 @@ import io.froe.cli.cluster.ClusterSpec;
 import io.froe.cli.cluster.LocalCluster;
 import io.froe.cli.cluster.Node;
 import io.froe.daemon.config.Role;
+import io.froe.protocol.prometheus.QueryResult;
+import io.froe.protocol.prometheus.TimeSeries;
+import io.froe.runtime.Environment;
 import io.froe.runtime.process.Polling;
 import io.froe.runtime.process.PortRange;
 import io.froe.testing.cluster.TestClusters;
@@ -32,6 +35,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
@@ -295,6 +301,55 @@ final class CollectorsIT {
         204,
         "");
     assertThat(froe.readValues("large", "m_v")).isEqualTo(CollectorClient.createSequence(1000));
+  }
+
+  @Test
+  void refusesPostingsThatCanNeverFitInMemory() throws IOException {
+    createTable("postings");
+    // It has the fields of a WriteRequest.
+    QueryResult.Builder request = QueryResult.newBuilder();
+    TimeSeries.Builder series = request.addSeriesBuilder();
+    series.addLabelsBuilder().setName("__name__").setValue("m");
+    for (int index = 0; index < 100; index++) {
+      series.addLabelsBuilder().setName("t" + index).setValue("x");
+    }
+    // Each day has its own postings.
+    for (int day = 0; day < 3000; day++) {
+      series.addSamplesBuilder().setTimestampMillis(Duration.ofDays(day).toMillis());
+    }
+
+    assertResponse(
+        froe.postBytes(
+            "/api/v1/write?table=postings", Snappy.compress(request.build().toByteArray())),
+        400,
+        "send fewer new series");
+  }
+
+  @Test
+  void answersConcurrentReadsThatFitInMemoryOnlyAlone() throws IOException {
+    createTable("series");
+    CollectorClient server = new CollectorClient(cluster.getNode("server-0").getHttpEndpoint());
+    for (int part = 0; part < 10; part++) {
+      String prefix = "m,padding=" + "x".repeat(400) + ",id=" + part + "-";
+      String body =
+          IntStream.range(0, 1000)
+              .mapToObj(index -> prefix + index + " v=1 1")
+              .collect(Collectors.joining("\n"));
+      assertResponse(server.postText("/write?db=series&precision=s", body), 204, "");
+    }
+    String path = "/api/v1/series?table=series&limit=1&match%5B%5D=m_v";
+    assertResponse(server.postText(path, ""), 200, "truncated");
+
+    ExecutorService threads = Executors.newCachedThreadPool();
+    List<CompletableFuture<HttpResponse<String>>> calls =
+        IntStream.range(0, 16)
+            .mapToObj(index -> Environment.submitTask(threads, () -> server.postText(path, "")))
+            .toList();
+    threads.shutdown();
+
+    // A call that arrives while the budget is full gets no memory for its headers.
+    assertThat(calls.stream().map(call -> call.join().body()))
+        .allMatch(body -> body.contains("truncated") || body.contains("requiredBytes=65536"));
   }
 
   private static void assertResponse(

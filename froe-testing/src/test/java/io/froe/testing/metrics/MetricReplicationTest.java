@@ -1,6 +1,7 @@
 package io.froe.testing.metrics;
 
 import static io.froe.testing.metrics.MetricsFixture.TABLE_NAME;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,21 +10,29 @@ import com.google.bigtable.admin.v2.CreateBackupRequest;
 import com.google.bigtable.admin.v2.RestoreTableRequest;
 import com.google.bigtable.v2.MutateRowRequest;
 import com.google.bigtable.v2.Row;
+import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
 import io.froe.cli.replication.ReplicatedTable;
 import io.froe.client.status.FroeException;
+import io.froe.metrics.LabelMatcher;
 import io.froe.metrics.Selector;
 import io.froe.metrics.Series;
 import io.froe.protocol.AdminServiceGrpc;
 import io.froe.protocol.CreateReplicaRequest;
+import io.froe.protocol.DeletedTableSelection;
 import io.froe.protocol.TableDescriptor;
+import io.froe.protocol.keys.RowKeys;
 import io.froe.protocol.metrics.MetricTables;
+import io.froe.runtime.filestore.StorePaths;
 import io.froe.simulation.Breakpoint;
+import io.froe.simulation.SimulatedHdfs;
 import io.froe.testing.simulation.SimulatedCluster;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -73,15 +82,7 @@ class MetricReplicationTest {
       fixture.createTable(Duration.ofDays(10));
       writeSeries(fixture);
       List<Row> expectedRows = fixture.readAllRows();
-      // As if the ranges of the index had been saved before the write.
-      for (Row row : expectedRows) {
-        if (row.getKey().startsWith(MetricTables.INDEX_KEY_PREFIX)) {
-          MutateRowRequest.Builder delete =
-              MutateRowRequest.newBuilder().setTableName(TABLE_NAME).setRowKey(row.getKey());
-          delete.addMutationsBuilder().getDeleteFromRowBuilder();
-          fixture.simulation.await(fixture.cluster.getClient().mutateRow(delete.build()));
-        }
-      }
+      deletePostings(fixture);
       Breakpoint repair = fixture.simulation.addBreakpoint("metrics.index-repaired");
       replaceTableByItsBackup(fixture);
       assertThat(countFoundSeries(fixture)).isEqualTo(SERIES_COUNT);
@@ -97,6 +98,92 @@ class MetricReplicationTest {
       assertThat(getTable(fixture).getIndexRepairVersion()).isZero();
       assertThat(fixture.readAllRows()).isEqualTo(expectedRows);
       assertThat(fixture.readSeries("host", "h#1")).hasSize(SERIES_COUNT / 2);
+    }
+  }
+
+  @Test
+  void repairsTheIndexOfAStoppedReplica() throws IOException {
+    try (MetricsFixture primary = new MetricsFixture(1)) {
+      SimulatedCluster site = primary.cluster.createSecondSiteBuilder().startCluster();
+      primary.createTable(Duration.ofDays(10));
+      ReplicatedTable table =
+          new ReplicatedTable(site.getClientProcess(), site.getClient(), TABLE_NAME);
+      table.createReplica(
+          CreateReplicaRequest.newBuilder()
+              .addAllSourceEndpoints(primary.cluster.getServerEndpoints()));
+      writeSeries(primary);
+      List<Row> expectedRows = primary.readAllRows();
+      deletePostings(primary);
+      primary.simulation.runFor(Duration.ofSeconds(15));
+
+      table.detachTable();
+
+      assertRepair(new MetricsFixture(site), expectedRows);
+    }
+  }
+
+  @Test
+  void repairsTheIndexOfAnUndeletedTable() throws IOException {
+    try (MetricsFixture fixture = new MetricsFixture(1)) {
+      fixture.createTable(Duration.ofDays(10));
+      writeSeries(fixture);
+      List<Row> expectedRows = fixture.readAllRows();
+      deletePostings(fixture);
+      fixture.simulation.await(fixture.cluster.getClient().deleteTable(TABLE_NAME));
+      fixture.simulation.runFor(Duration.ofSeconds(10));
+
+      fixture
+          .cluster
+          .getAdmin()
+          .call(
+              AdminServiceGrpc.getUndeleteTableMethod(),
+              DeletedTableSelection.newBuilder().setTable(TABLE_NAME).build());
+
+      assertRepair(fixture, expectedRows);
+    }
+  }
+
+  @Test
+  void findsEveryStoredSeriesInAReadThatSpansAnAcceptedLoss() throws IOException {
+    SimulatedCluster cluster =
+        SimulatedCluster.createBuilder(1)
+            .putSetting("server.memory", "64MB")
+            .putSetting("standby.group-size", "0")
+            .putSetting("log.file-size", "1KB")
+            .putSetting("log.max-files", "1000")
+            .startCluster();
+    try (MetricsFixture fixture = new MetricsFixture(cluster)) {
+      fixture.createTable(Duration.ofDays(10));
+      for (int index = 0; index < SERIES_COUNT; index++) {
+        writePoint(fixture, "m" + index);
+      }
+      String name = selectMetricWithRemotePosting(fixture);
+      String term = "#__name__#" + name + "#";
+      String owner = findOwner(fixture, row -> row.contains(term));
+      long incarnation = cluster.getAdmin().findIncarnation(owner);
+      SimulatedHdfs hdfs = cluster.getHdfs();
+      for (String path : hdfs.listFiles(StorePaths.getLogDirectory(incarnation))) {
+        int offset = new String(hdfs.getFileBytes(path), ISO_8859_1).indexOf(term);
+        for (int index = 0; offset >= 0 && index < hdfs.getReplicaNodes(path).size(); index++) {
+          hdfs.corruptReplica(path, index, offset, /* isSilent= */ true);
+        }
+      }
+      cluster.getProcess(owner).crash();
+      fixture.simulation.runFor(Duration.ofSeconds(15));
+      cluster.startStoppedNodes();
+      LabelMatcher matcher = new LabelMatcher(Series.NAME_LABEL, LabelMatcher.Operator.EQUAL, name);
+      CompletableFuture<List<Series>> read =
+          fixture.startRead(
+              owner.equals("server-1") ? "server-0" : "server-1",
+              reader -> reader.findSeries(new Selector(List.of(matcher), 0, Long.MAX_VALUE)));
+      fixture.simulation.runFor(Duration.ofSeconds(1));
+
+      assertThat(cluster.getAdmin().acceptLoss(incarnation).getIsAccepted()).isTrue();
+
+      assertThat(fixture.simulation.await(read)).hasSize(1);
+      fixture.simulation.runFor(Duration.ofSeconds(30));
+      assertThat(getTable(fixture).getIndexRepairVersion()).isZero();
+      assertThat(countFoundSeries(fixture)).isEqualTo(countSampleRows(fixture));
     }
   }
 
@@ -117,6 +204,57 @@ class MetricReplicationTest {
               FroeException.class,
               e -> assertThat(e.getCode()).isEqualTo(Code.FAILED_PRECONDITION));
     }
+  }
+
+  /** Leaves the table as if the ranges of its index were older than the samples. */
+  private static void deletePostings(MetricsFixture fixture) throws IOException {
+    for (Row row : fixture.readAllRows()) {
+      if (row.getKey().startsWith(MetricTables.INDEX_KEY_PREFIX)) {
+        MutateRowRequest.Builder delete =
+            MutateRowRequest.newBuilder().setTableName(TABLE_NAME).setRowKey(row.getKey());
+        delete.addMutationsBuilder().getDeleteFromRowBuilder();
+        fixture.simulation.await(fixture.cluster.getClient().mutateRow(delete.build()));
+      }
+    }
+  }
+
+  private static void assertRepair(MetricsFixture fixture, List<Row> expectedRows)
+      throws IOException {
+    assertThat(countFoundSeries(fixture)).isEqualTo(SERIES_COUNT);
+    fixture.simulation.runFor(Duration.ofSeconds(30));
+    assertThat(getTable(fixture).getIndexRepairVersion()).isZero();
+    assertThat(fixture.readAllRows()).isEqualTo(expectedRows);
+  }
+
+  /** Returns an early metric whose posting and sample have different owners. */
+  private static String selectMetricWithRemotePosting(MetricsFixture fixture) throws IOException {
+    for (int index = 10; ; index++) {
+      String field = "#m" + index + "#";
+      if (!findOwner(fixture, row -> row.contains("#__name__" + field))
+          .equals(findOwner(fixture, row -> row.startsWith(field, 1)))) {
+        return "m" + index;
+      }
+    }
+  }
+
+  private static String findOwner(MetricsFixture fixture, Predicate<String> keyTest)
+      throws IOException {
+    ByteString key =
+        fixture.readAllRows().stream()
+            .map(Row::getKey)
+            .filter(rowKey -> keyTest.test(rowKey.toStringUtf8()))
+            .findFirst()
+            .orElseThrow();
+    return fixture.cluster.getAdmin().listRanges(TABLE_NAME).stream()
+        .filter(range -> RowKeys.isBeforeEnd(key, range.getRoute().getEndKey()))
+        .findFirst()
+        .orElseThrow()
+        .getServer();
+  }
+
+  private static void writePoint(MetricsFixture fixture, String name) throws IOException {
+    fixture.writePoints(
+        List.of(new Point(Map.of(Series.NAME_LABEL, name), fixture.simulation.getWallMicros(), 0)));
   }
 
   private static void replaceTableByItsBackup(MetricsFixture fixture) throws IOException {

@@ -86,7 +86,8 @@ final class MetricsFixture implements AutoCloseable {
           long deadlineNanos = process.getMonotonicNanos() + TIMEOUT_NANOS;
           SampleBatch batch = process.await(store.createBatch(TABLE_NAME, deadlineNanos));
           filler.accept(batch);
-          return process.await(store.writeBatch(batch, deadlineNanos, /* caller= */ null));
+          return process.await(
+              store.writeBatch(batch, /* heldBytes= */ 0, deadlineNanos, /* caller= */ null));
         });
   }
 
@@ -105,17 +106,20 @@ final class MetricsFixture implements AutoCloseable {
   }
 
   <T> T runRead(String server, Read<T> read) throws IOException {
+    return simulation.await(startRead(server, read));
+  }
+
+  <T> CompletableFuture<T> startRead(String server, Read<T> read) {
     SimulatedProcess process = cluster.getProcess(server);
     MetricStore store = getStore(server);
-    return simulation.await(
-        startTask(
-            process,
-            () -> {
-              try (MetricReader reader =
-                  store.openReader(TABLE_NAME, process.getMonotonicNanos() + TIMEOUT_NANOS)) {
-                return read.runRead(reader);
-              }
-            }));
+    return startTask(
+        process,
+        () -> {
+          try (MetricReader reader =
+              store.openReader(TABLE_NAME, process.getMonotonicNanos() + TIMEOUT_NANOS)) {
+            return read.runRead(reader);
+          }
+        });
   }
 
   List<Series> readSeries(String label, String value) throws IOException {

@@ -72,6 +72,7 @@ class CollectorOverloadTest {
       batch.setMetricName(NAME, 0, NAME.length);
       batch.addInteger(/* timestampMicros= */ 1000, index);
     }
-    return process.await(store.writeBatch(batch, deadlineNanos, /* caller= */ null));
+    return process.await(
+        store.writeBatch(batch, /* heldBytes= */ 0, deadlineNanos, /* caller= */ null));
   }
 }
