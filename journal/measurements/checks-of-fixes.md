@@ -23,9 +23,8 @@ No check has tried 2f6dfcb5, the fixes for [a running rejoin](../bugs/copy-prece
 | HDFS | `HealthMonitor`'s trial file avoids no refusing DataNode |
 | Clients | Evictions from `ArrivalTimes` may defer a slow client without a conflict. |
 | SQL | `TO_HEX`, `TO_BASE64` and casts count their result after its allocation. Isolation names a query by its text alone, and does not cover the receiving server |
-| Collectors | 16 concurrent `/api/v1/series` calls for 50,000 series all got 503. A write whose postings fit `collector-requests` alone, but not beside its own body, may get 503 forever |
-| Change streams | After a corrected jump of the clocks by 3 days, new changes still had commit times 3 days ahead |
-| Replication | `export` refuses after `stop`. Each forced promotion uses 1,000 of 65,535 family IDs, and can collide with a catalog restore. A rejoin of 20,000 rows took over 90 s |
+| Change streams | After a corrected jump of the clocks by 3 days, new changes still had commit times 3 days ahead. That follows from their [strict order](../../docs/internals/change-streams.md#commit-times), on which saved positions rely |
+| Replication | By reading, a table can get no new family after 65 forced promotions, which use 1,000 IDs each. If the cut-off primary's catalog is restored too, both sites give their next family the same ID. A rejoin of 20,000 rows took over 90 s once, and about 30 s in a repeat on 4 shared cores; no profile shows why |
 | `import` | It refuses the last keys `Max` and `Min`, and a last key `Total Fat`, without `--footer-lines 0`. The pattern `yy` reads 91 as 2091 |
 
 By reading, two leads were no bugs. An undeleted rollup has a new table id, so no checkpoint of before an accepted loss counts. `--timeout` limits each request, and not the wait of `--await-lag`.
