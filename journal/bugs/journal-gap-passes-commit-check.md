@@ -12,6 +12,20 @@
 
 **Cost.** One field. The cluster still waits for a disk with the missing edits, of which it has no other copy.
 
+## A gap before the first segment
+
+**Found by.** An independent check of that fix.
+
+**Symptom.** Without a reboot, the empty JournalNodes still copied a journal that lacked the cluster's first segment.
+
+**Cause.** The check was skipped if the journal had all edits that the NameNodes had sent, and that test starts at the journal's first segment.
+
+**Fix.** It runs whenever most journals are missing.
+
+**Test.** `JournalRepairerTest.refusesAGapBeforeTheFirstSegmentAlthoughItHasTheLastSentEdit`.
+
+**Cost.** None.
+
 ## A gap that the running standby has applied
 
 **Found by.** An independent check of that fix.
@@ -27,3 +41,5 @@
 **Test.** `LostJournalMajorityIT.refillsFromAJournalWithAGapThatTheRunningStandbyHasApplied`.
 
 **Cost.** Reasoned: a failover waits for an image that is being saved. The other NameNode cannot pass the gap, and needs an empty directory, into which it copies the image.
+
+**Limit.** If the active NameNode exits just after its JournalNodes, the standby can attempt a failover without a quorum, and then exits with those edits.

@@ -112,9 +112,14 @@ final class JournalRepairer {
     boolean reliesOnReports = hasAllSentEdits(states.values(), reports);
     checkCommitsCovered(newest.getValue(), commits);
     boolean isMajorityLost = states.size() < getMajority();
-    if (isMajorityLost && !reliesOnReports && !trustsMajority) {
-      checkAllCommitsKnown(states.keySet(), newest.getValue(), commits);
-      checkNoGapAfterCheckpoint(states.values(), newest.getValue(), commits);
+    if (isMajorityLost && !trustsMajority) {
+      if (!reliesOnReports) {
+        checkAllCommitsKnown(states.keySet(), newest.getValue(), commits);
+      }
+      // Writer reports reveal no gap before the first segment. Earlier releases report no image.
+      if (awaitsNameNodes || !commits.isEmpty()) {
+        checkNoGapAfterCheckpoint(states.values(), newest.getValue(), commits);
+      }
     }
     if (!reliesOnReports) {
       checkReportsAwaited(states.values(), commits);

@@ -322,6 +322,21 @@ class JournalRepairerTest {
   }
 
   @Test
+  void refusesAGapBeforeTheFirstSegmentAlthoughItHasTheLastSentEdit() throws IOException {
+    currentPeer.directory.setAside("lost");
+    stalePeer.directory.setAside("lost");
+    stalePeer.formatJournal("cluster", 1);
+    stalePeer.writeOpenSegment(21, 25);
+    JournalRepairer repairer = createRepairer(/* trustsMajority= */ false);
+    for (int index = 0; index < 2; index++) {
+      repairer.addWriterReport(createReport(index, createBound(1, 21, 25)));
+      repairer.addCommitReport(createCommitReport(index, createBound(1, 21, 25)));
+    }
+
+    assertRefused(repairer, "none has transactionIds");
+  }
+
+  @Test
   void awaitsTheRecordOfTheLaterNameNodeAfterAPowerLoss() throws IOException {
     local.formatJournal("cluster", 1);
     awaitsNameNodes = true;
