@@ -149,7 +149,7 @@ Reads, forwarding and the directory check were the cause in no timeline.
 
 `simulate --seed 59 --wide-rows` paused a healthy server's ranges for 41.6 s. One DataNode's disk was stalled, and the log switched to a file on another whose syncs took 279 ms, below the timeout of 300 ms. With that seed's `log.max-sync-size` of 2 KB, the backlog grew until no request met its deadline.
 
-The health view evicted the second node only after 41 s. It probes each node with its two successors, so two faulty nodes that are three apart among six leave no fast pipeline for comparison.
+The health view evicted the second node only after 41 s. It probes each node with its two successors, so two faulty nodes that are three apart among six leave no fast pipeline for comparison. Segments report each replica, and such a pair is evicted within 10 s: `GrayFailureTest.evictsTwoSlowDataNodesThatAreThreeApart`.
 
 | Option | Verdict |
 |---|---|

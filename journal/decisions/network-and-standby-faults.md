@@ -50,5 +50,5 @@ On 8-core VMs, and the last two on 4 cores.
 
 ## Open
 
-- A broken link between two DataNodes shows in no ping, so a log finds a working pipeline by trial. With four DataNodes, healthy ranges paused for up to 4.2 s, and one more server was fenced. The simulation has no links between DataNodes.
+- A broken link between two DataNodes shows in no ping, so a log finds a working pipeline by trial. With four DataNodes, healthy ranges paused for up to 4.2 s, and one more server was fenced. The simulation has no links between DataNodes. With segments, only a marker's write crosses such a link: in one run of 40 s with two servers, no range paused for over 0.3 s, 11 new files were abandoned, and no server was fenced.
 - Of two servers, one had a delay of 676 ms, and the other was fenced for the broken link: one seed in 3,000. Since `bd44ba9a` the one that is slow to report is evicted.

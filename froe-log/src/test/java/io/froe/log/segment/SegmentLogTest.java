@@ -13,6 +13,7 @@ import io.froe.simulation.FileOperation;
 import io.froe.simulation.StorageNode;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a log gains, and must observe, with three acknowledgments of four. Times are virtual. */
 class SegmentLogTest {
@@ -135,6 +137,30 @@ class SegmentLogTest {
     log.simulation.runFor(ofSeconds(30));
 
     assertThat(seal).isNotDone();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/rack-and-node-block-seal.md",
+      withExceptions = AssertionError.class)
+  void sealsWithoutOneOfThreeRacksAndAnotherNode() throws IOException {
+    List<StorageNode> nodes = startLog();
+    StorageNode survivor =
+        nodes.stream()
+            .min(
+                Comparator.comparingLong(
+                    node ->
+                        nodes.stream()
+                            .filter(other -> other.getRackIndex() == node.getRackIndex())
+                            .count()))
+            .orElseThrow();
+    log.writerProcess.crash();
+    nodes.stream().filter(node -> !node.equals(survivor)).forEach(StorageNode::kill);
+
+    CompletableFuture<SealedLog> seal = log.startSeal(1);
+    log.simulation.runFor(ofSeconds(30));
+
+    assertThat(seal).isCompleted();
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.froe.runtime.process.Polling;
 import io.froe.testing.chaos.SegmentReplicaFile;
 import io.froe.testing.cluster.StalledEditLogPlugin;
 import io.froe.testing.cluster.StalledLocalEditLogPlugin;
+import io.froe.testing.cluster.TestClusters;
 import io.froe.testing.filestore.HdfsFixture.CountingLog;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** I11: a marker that a single NameNode does not find may not have been deleted durably. */
 @Tag("full")
@@ -112,6 +114,31 @@ class SegmentDeletionIT {
 
     assertReplicasStay(replicas);
     assertThat(hdfs.store.fetchStatus(0).isInSafeMode()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/datanode-needs-superuser.md",
+      withExceptions = AssertionError.class)
+  void deletesReplicasOnADataNodeThatIsNoSuperuser() throws IOException {
+    String path = writeSegment();
+    List<SegmentReplicaFile> replicas = hdfs.findSegmentReplicas(path);
+    Node node = replicas.get(0).node();
+    hdfs.killNodes(List.of(node));
+    hdfs.cluster.startNode(
+        node.name(),
+        Map.of("jvm.options", TestClusters.JVM_OPTIONS + " -DHADOOP_USER_NAME=datanode"));
+    hdfs.cluster.awaitServing(TIMEOUT);
+
+    hdfs.store.delete(path);
+
+    Polling.waitUntil(
+        "the superusers have deleted their replicas",
+        TIMEOUT,
+        () -> replicas.stream().skip(1).allMatch(replica -> Files.notExists(replica.path())));
+    assertThat(
+            Polling.pollUntil(COLLECTION_DURATION, () -> Files.notExists(replicas.get(0).path())))
+        .isTrue();
   }
 
   private String writeSegment() throws IOException {

@@ -386,6 +386,23 @@ final class GrayFailureTest {
     }
   }
 
+  /** Every three successive nodes of the six include a faulty one. */
+  @Test
+  void evictsTwoSlowDataNodesThatAreThreeApart() throws IOException {
+    try (LoadedCluster load = new LoadedCluster(SEED, 3, 6)) {
+      List<StorageNode> nodes = load.cluster.getHdfs().getNodes();
+      nodes.get(1).setDiskStalled(true);
+      nodes.get(4).setDiskDelay(Duration.ofMillis(279));
+
+      load.runSeconds(10);
+
+      assertThat(load.listEvictedNodes())
+          .extracting(NodeHealth::getName)
+          .containsExactlyInAnyOrder(nodes.get(1).getHost(), nodes.get(4).getHost());
+      nodes.get(1).setDiskStalled(false);
+    }
+  }
+
   @Test
   void evictsADataNodeWhileItsLogServiceIsBlocked() throws IOException {
     try (LoadedCluster load = new LoadedCluster(SEED, 3, 4)) {
