@@ -17,6 +17,8 @@ The servers' first messages left after 2.1 s. A server sent a heartbeat, which n
 
 **Fix.** The first round lasts up to 3 s while ranges lack a connected owner. The snapshot and the mirror share one copy. A server that reconnects sends a heartbeat with its registration, without repeating its ranges' reports. The port checks are unchanged: they find the servers that crashed with the predecessor. Whether the heartbeats caused the 2.2 s is not proven.
 
-**Test.** `FullSizeRecoveryTest` covers these paths, but does not charge for cold code.
+A simulation found one more wait. If no survivor owned a range, the successor assumed a cold start, and waited 5 s for the dead server. A standby's report now ends that assumption: 0.84 s after the activation instead of 5.05.
+
+**Test.** `StandbyTakeoverTest` for the last wait. No test fails without the other three changes, and their gain is not measured: the simulation does not charge for cold code.
 
 **Cost.** Reasoned: after such a takeover, a slow server is found up to 2 s later.

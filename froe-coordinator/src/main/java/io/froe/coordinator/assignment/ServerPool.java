@@ -275,6 +275,8 @@ public final class ServerPool implements CatalogListener, SessionListener {
     long standby = session.getIncarnation();
     List<Long> owners =
         heartbeat.getStandbyReportsList().stream().map(StandbyReport::getOwner).toList();
+    // A standby has stayed up, even if it owns no range.
+    isColdStart &= owners.isEmpty();
     if (!owners.equals(ownersByStandby.get(standby))) {
       removeStandby(standby);
       ownersByStandby.put(standby, owners);

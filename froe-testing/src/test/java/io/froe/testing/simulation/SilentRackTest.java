@@ -2,10 +2,12 @@ package io.froe.testing.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.froe.runtime.Cancellable;
 import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.simulation.Breakpoint;
 import io.froe.simulation.LinkQuality;
+import io.froe.simulation.NetworkFault;
 import io.froe.simulation.SimulatedNameNode.Costs;
 import io.froe.simulation.SimulatedProcess;
 import io.froe.simulation.Simulation;
@@ -92,19 +94,33 @@ class SilentRackTest {
   void keepsAServerThatMissesTheFirstAnnouncementWhileZooKeeperHasNoLeader() throws IOException {
     try (LoadedCluster loaded = startWithFailover(3)) {
       SimulatedCluster cluster = loaded.cluster;
-      String server = cluster.getServerNames().get(0);
-      SimulatedProcess active = cluster.awaitActiveCoordinator();
+      Simulation simulation = cluster.getSimulation();
+      long earlierCount = simulation.getProbeCount("coordinator.activated");
+      int rackIndex = cluster.getRackIndex(cluster.awaitActiveCoordinator().getName());
+      String server =
+          cluster.getServerNames().stream()
+              .filter(name -> cluster.getRackIndex(name) != rackIndex)
+              .findFirst()
+              .orElseThrow();
+      Cancellable fault =
+          cluster
+              .getNetwork()
+              .addFaultInjector(
+                  (source, endpoint, method) ->
+                      endpoint.startsWith(server) && method.endsWith("AnnounceCoordinator")
+                          ? NetworkFault.DROP_REQUEST
+                          : null);
+      cluster.getNodeNames().stream()
+          .filter(name -> cluster.getRackIndex(name) == rackIndex)
+          .forEach(name -> cluster.setNodeIsolated(name, true));
       cluster.getLockService().setAvailable(false);
-      cluster.getCoordinatorNames().forEach(name -> cluster.setLinkOpen(name, server, false));
-      cluster.setNodeIsolated(active.getName(), true);
-      cluster.getSimulation().runFor(Duration.ofSeconds(6));
+      cluster.runUntil(() -> simulation.getProbeCount("coordinator.activated") > earlierCount);
+      simulation.runFor(Duration.ofSeconds(1));
 
-      cluster.getCoordinatorNames().stream()
-          .filter(name -> !name.equals(active.getName()))
-          .forEach(name -> cluster.setLinkOpen(name, server, true));
-      cluster.getSimulation().runFor(Duration.ofSeconds(20));
+      fault.cancel();
+      simulation.runFor(Duration.ofSeconds(20));
 
-      assertThat(loaded.countVerdicts("fence")).isZero();
+      assertThat(loaded.countVerdicts("fence")).isEqualTo(2);
       cluster.getLockService().setAvailable(true);
     }
   }
