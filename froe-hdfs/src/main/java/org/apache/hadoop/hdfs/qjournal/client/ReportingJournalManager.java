@@ -12,14 +12,17 @@ import io.froe.hdfs.journalnode.CommitBarrier;
 import io.froe.hdfs.journalnode.JournalNodeClient;
 import io.froe.protocol.JournalSegment;
 import io.froe.runtime.process.DaemonThreads;
+import java.io.EOFException;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.net.InetSocketAddress;
+import java.net.SocketException;
 import java.net.URI;
 import java.net.URL;
 import java.util.List;
 import java.util.function.Supplier;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.qjournal.protocol.QJournalProtocolProtos.GetJournalStateResponseProto;
 import org.apache.hadoop.hdfs.qjournal.protocol.QJournalProtocolProtos.NewEpochResponseProto;
 import org.apache.hadoop.hdfs.qjournal.protocol.QJournalProtocolProtos.PrepareRecoveryResponseProto;
 import org.apache.hadoop.hdfs.qjournal.protocol.QJournalProtocolProtos.SegmentStateProto;
@@ -124,6 +127,22 @@ public final class ReportingJournalManager extends QuorumJournalManager {
     @Override
     public String toString() {
       return addr.isUnresolved() ? addr.getHostString() + ":" + addr.getPort() : super.toString();
+    }
+
+    /**
+     * This first call of a failover can get the idle connection to a JournalNode's earlier process.
+     * It changes nothing, and its failure on a majority would end the NameNode.
+     */
+    @Override
+    public ListenableFuture<GetJournalStateResponseProto> getJournalState() {
+      return Futures.catchingAsync(
+          super.getJournalState(),
+          IOException.class,
+          failure ->
+              failure instanceof EOFException || failure instanceof SocketException
+                  ? super.getJournalState()
+                  : Futures.immediateFailedFuture(failure),
+          MoreExecutors.directExecutor());
     }
 
     @Override
