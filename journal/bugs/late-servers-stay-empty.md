@@ -8,6 +8,8 @@
 
 **Fix.** That limit is multiplied by each 250 ranges that the destination has fewer, up to the 200 moves of a round. The further moves take any movable range, so that they share one pass over the source. With 18,000 ranges on 6 servers, the fullest fell from 7,665 to 3,660 within a simulated minute. With 80,000 on 20, the 200 moves of a round are the limit: 90 s after that minute, the fullest still had 5,356 against a mean of 4,000, which misses the test's bound of 1.25 times the mean.
 
+More moves in a round would approach the 400 to 1,000 files a second that a NameNode creates, since each move flushes. A simulation of 400 servers with 80,000 ranges had not ended after 3 minutes on loaded cores, so that size has no result.
+
 Slower growth of the limits would keep ranges closed for longer, and was not built.
 
 **Test.** `StaggeredStartTest.spreadsRangesOverServersThatReturnDuringAMinute`, which takes `-Dfroe.scale.servers` and `-Dfroe.scale.ranges`.

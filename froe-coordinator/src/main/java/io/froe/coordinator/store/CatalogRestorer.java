@@ -291,8 +291,11 @@ public final class CatalogRestorer {
     } else {
       problems.add(
           ("directory=%s lacks its last files, so nothing proves that no change or edit followed"
-                  + " mirror_index=%d; pass each coordinator's copy with --copy")
-              .formatted(MirrorDirectory.ROOT, catalog.getIndex()));
+                  + " mirror_index=%d%s")
+              .formatted(
+                  MirrorDirectory.ROOT,
+                  catalog.getIndex(),
+                  mirror.hasCopies() ? "" : "; pass each coordinator's copy with --copy"));
       for (String path : files.getPaths()) {
         problems.add(
             "file=%s is unknown to the copy, so it may hold lost edits that were flushed after mirror_index"

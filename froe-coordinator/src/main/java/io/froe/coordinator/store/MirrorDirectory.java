@@ -99,6 +99,10 @@ public final class MirrorDirectory {
     return storedIndex > 0 && storedIndex >= findLastCompleteIndex();
   }
 
+  boolean hasCopies() {
+    return !copies.isEmpty();
+  }
+
   /** Returns whether a finished file has the record {@code index} or a later one. */
   boolean hasRecord(long index) throws IOException {
     return listNames().stream().anyMatch(name -> isComplete(name) && parseIndex(name) >= index);

@@ -192,8 +192,10 @@ final class BackupIT {
     }
     String restore = "catalog restore" + (isMirrorLost ? " --copy " + copy : "");
 
-    assertThat(runCommand(0, restore)).contains("No lost edits", "Nothing has changed");
-    assertThat(runCommand(0, restore + " --confirm --json")).contains("\"keeps_all_edits\":true");
+    assertThat(runCommand(0, restore))
+        .contains(isMirrorLost ? "nothing proves" : "No lost edits", "Nothing has changed");
+    assertThat(runCommand(0, restore + " --confirm --json"))
+        .contains("\"keeps_all_edits\":" + !isMirrorLost);
     for (String name : names) {
       cluster.startNode(name);
     }

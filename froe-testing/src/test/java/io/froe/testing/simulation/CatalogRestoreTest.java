@@ -229,10 +229,9 @@ final class CatalogRestoreTest {
     // As a coordinator that restarts after the loss does.
     new LocalMirror(directory.resolve("second")).updateFrom(store);
 
-    assertThat(restoreCatalog(first, second).problems())
-        .singleElement()
-        .asString()
-        .contains(UNPROVED_END);
+    CatalogRestorer.Plan plan = restoreCatalog(first, second);
+    assertThat(plan.lostEpochs()).isEmpty();
+    assertThat(plan.problems()).singleElement().asString().contains(UNPROVED_END);
     table.verifyRowsAcrossPowerLoss();
   }
 
@@ -495,7 +494,9 @@ final class CatalogRestoreTest {
 
     assertThat(runRestorer(CatalogRestorer::planRestore, oldCopy).problems())
         .anyMatch(problem -> problem.contains(UNPROVED_END));
-    restoreCatalog(copy);
+    assertThat(restoreCatalog(copy).problems())
+        .anyMatch(problem -> problem.contains(UNPROVED_END))
+        .noneMatch(problem -> problem.contains("--copy"));
     table.verifyRows();
     lastTable.putRow("row", "value");
     lastTable.verifyRows();
