@@ -1,6 +1,6 @@
 # The opens of data files delayed the catalog after a power loss
 
-**Found by** the run of 090aea63 on 400 servers. **The fix has not run at that size.**
+**Found by** the run of 090aea63 on 400 servers. In the next run the catalog kept syncing, but [reads waited](file-opens-delay-reads.md).
 
 **Symptom.** 35 s after the power returned, the servers began to open the data files of 80,000 ranges and of their standby ranges: over 350,000 `getBlockLocations` calls, with 10,000 to 13,000 queued for 1 to 3 s. The catalog's directory check and new segments timed out, and the coordinator yielded at 65 s. The heal took 116 s; the goal is 60 s.
 
