@@ -16,6 +16,7 @@
 | [Where the time goes](measurements/where-the-time-goes.md) | On 400 servers, a recovery waited for series of NameNode calls while the workers were 38% idle |
 | [The heal of a rack on 400 servers](measurements/rack-heal-on-400-servers.md) | From 6.6 s to 3.35 s, and from 15 s to 8.9 s with the control roles. Busy hosts and the event thread bound the rest |
 | [The last runs on 400 servers](measurements/last-run-on-400-servers.md) | File opens and route pages stalled a power loss, and a successor missed its standbys. Starved hosts bound the rest |
+| [Checks of the fixes of recoveries](measurements/checks-of-recovery-fixes.md) | What held, the regressions, the leads and the changed tests |
 | [Checks of those changes](measurements/checks-of-heal-changes.md) | Four regressions, the remaining leads, and the tests that became less strict |
 | [Round trips of a seal](decisions/seal-round-trips.md) | A rename and one listing, for any number of files |
 | [A warm takeover](decisions/warm-takeover.md) | A standby reads the log's tail itself, without the NameNode |

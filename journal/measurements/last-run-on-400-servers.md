@@ -45,11 +45,11 @@ One run of `9faf024e`, without a profiler, and with 6.1 to 6.3 GB on the two vic
 
 - **The silent rack showed a bug:** [half of its logs were recovered cold](../bugs/successor-ignores-queued-standbys.md). Its fix has not run at this size.
 - **The power loss no longer waits for the NameNode.** Its queue held at most 1,754 calls in the samples, against 14,900, and 62,000 listings opened all files. The coordinator counted 99% of the ranges as serving after 57 s.
-- **Fences.** Five servers were fenced outside the faults, on two hosts, and none in the two rack faults. The second host was also the last one in all three faults, or among the last.
+- **Fences.** There were five outside the faults, on two hosts, and none of a survivor in the two rack faults. The second host was also the last one in all three faults, or among the last.
 - **Writes.** Nineteen generators read back their 2,108 million acknowledged writes. The twentieth had not finished after 130 s, when we gave up the VMs. In the power loss, 63 million writes got `UNAVAILABLE` from the client's full buffers.
 - **The history checker** found no lost write or wrong read among the five violations that it printed, and counted 51. Those five are outages: four of 61 to 70 s while the backlogs were loaded, and one of 13 s before the crash. It read 18 million rows for 315,000 writes, because each probe round of over 50 ms reads through all 400 servers, which slows the next round. That probably explains its outages in all three runs, but we did not prove it.
 - **Not repeated:** the rise to 12 million writes/s, because nothing that limits flushes has changed.
 
 ### What stands in the way
 
-Each heal ends with the slowest of 380 hosts, and these VMs have a few that lose a third of their processors. A second standby for each range is untried. A takeover under load took 4.2 s here and 2.25 s before, and 1.4 s more until its first verdict; [the changes for that](../bugs/takeover-delays-first-verdict.md) gained about 0.2 s at most.
+Each heal ends with the slowest of 380 hosts, and these VMs have a few that lose a third of their processors. A second standby for each range is untried. A takeover under load took 4.2 s here and 2.25 s before, and 1.4 s more until its first verdict; [the changes for that](../bugs/takeover-delays-first-verdict.md) show no clear gain.
