@@ -8,6 +8,6 @@
 
 **Fix.** Any other `BaseException` clears the traceback's frames and is delayed too. An interrupt during the delay is raised after it.
 
-**Test.** `test_delays_a_keyboard_interrupt`.
+**Test.** `test_delays_the_exception_of_a_signal_handler`.
 
 **Cost.** Ctrl-C during a write takes 1 s, and a debugger sees no local variables in the library's frames.

@@ -33,14 +33,12 @@ def delay_unanswered_failure(original: Callable[..., Any], *arguments: Any, **ke
         return _await_write(original(*arguments, **keywords))
     try:
         return original(*arguments, **keywords)
-    except Exception as error:
-        if _is_unanswered(error):
+    except BaseException as error:
+        # A signal handler can raise any type, so only the library's errors can be Froe's answer.
+        if not type(error).__module__.startswith("google.") or _is_unanswered(error):
+            # gRPC cancels a streaming call only when its iterator is freed; these frames retain it.
+            traceback.clear_frames(error.__traceback__)
             _sleep_uninterruptibly()
-        raise
-    except BaseException as interrupt:
-        # gRPC cancels a streaming call only when its iterator is freed, which these frames prevent.
-        traceback.clear_frames(interrupt.__traceback__)
-        _sleep_uninterruptibly()
         raise
 
 
@@ -106,7 +104,7 @@ async def _wait_uninterruptibly(futures: Collection[asyncio.Future[Any]]) -> Non
         raise cancellation
 
 
-def _is_unanswered(error: Exception) -> bool:
+def _is_unanswered(error: BaseException) -> bool:
     # The classic API replaces the error of an attempt that it may retry.
     return any(
         getattr(candidate, "grpc_status_code", None) in _UNANSWERED_CODES

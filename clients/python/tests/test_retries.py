@@ -17,6 +17,7 @@ from google.api_core.retry import Retry
 from google.auth.credentials import AnonymousCredentials
 from google.cloud import bigtable_admin_v2, bigtable_v2
 from google.cloud.bigtable import Client, data, row_filters
+from google.cloud.bigtable.data.exceptions import MutationsExceptionGroup
 from google.cloud.bigtable.data.read_modify_write_rules import IncrementRule
 from google.cloud.bigtable_admin_v2.services.bigtable_table_admin import transports
 from google.protobuf.empty_pb2 import Empty
@@ -294,9 +295,10 @@ def test_generated_client_delays_a_failure(service: FailingService) -> None:
     assert time.monotonic() - start_seconds > MIN_DELAY_SECONDS
 
 
+@pytest.mark.parametrize("error_type", [KeyboardInterrupt, TimeoutError])
 @pytest.mark.parametrize("method", ["row", "classic_batch", "data_batch"])
-def test_delays_a_keyboard_interrupt(
-    service: FailingService, classic_table: Any, method: str
+def test_delays_the_exception_of_a_signal_handler(
+    service: FailingService, classic_table: Any, method: str, error_type: type[BaseException]
 ) -> None:
     if method == "data_batch" and not hasattr(data, "Table"):
         pytest.skip("the synchronous data client exists since release 2.28")
@@ -319,10 +321,13 @@ def test_delays_a_keyboard_interrupt(
         interrupt_times.append(time.monotonic())
         signal.raise_signal(signal.SIGINT)
 
-    previous_handler = signal.signal(signal.SIGINT, signal.default_int_handler)
+    def raise_error(*_: object) -> None:
+        raise error_type
+
+    previous_handler = signal.signal(signal.SIGINT, raise_error)
     threading.Thread(target=send_interrupt, daemon=True).start()
     try:
-        with pytest.raises(KeyboardInterrupt) as interrupt:
+        with pytest.raises((error_type, MutationsExceptionGroup)) as interrupt:
             write()
     finally:
         signal.signal(signal.SIGINT, previous_handler)
