@@ -59,7 +59,7 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, HealthMoni
         new DeliveryMonitor(log, settings.get(RuntimeSettings.HEARTBEAT_INTERVAL));
     Publisher publisher = new Publisher(environment, settings, log, sessions, deliveries);
     LoadTracker loads = new LoadTracker(environment, settings, catalog);
-    ServerPool pool = new ServerPool(environment, settings, catalog, sessions);
+    ServerPool pool = new ServerPool(environment, settings, log, sessions);
     RangeOperations operations =
         new RangeOperations(environment, settings, log, sessions, publisher, loads);
     RecoveryAssigner recoveryAssigner =

@@ -10,6 +10,8 @@ import io.froe.coordinator.session.ClockSettings;
 import io.froe.coordinator.session.ServerSession;
 import io.froe.coordinator.session.SessionListener;
 import io.froe.coordinator.session.SessionManager;
+import io.froe.coordinator.store.CatalogLog;
+import io.froe.coordinator.store.EventLoop;
 import io.froe.protocol.Heartbeat;
 import io.froe.protocol.StandbyReport;
 import io.froe.runtime.Environment;
@@ -63,7 +65,6 @@ public final class ServerPool implements CatalogListener, SessionListener {
   private final SessionManager sessions;
   private final long heartbeatNanos;
   private final long startupWaitNanos;
-  private final long activationNanos;
   private final long maxClockOffsetMicros;
   private Set<Long> wrongClockIncarnations = Set.of();
   private Set<Long> evictedIncarnations = Set.of();
@@ -71,19 +72,36 @@ public final class ServerPool implements CatalogListener, SessionListener {
   private final Map<Long, List<Long>> ownersByStandby = new HashMap<>();
   private final SetMultimap<Long, Long> standbysByOwner = HashMultimap.create();
   private long lastArrivalNanos;
+  private boolean hasReconnectionTimedOut;
   // No server has stayed up since the cluster last had no session.
   private boolean isColdStart = true;
 
   public ServerPool(
-      Environment environment, Settings settings, Catalog catalog, SessionManager sessions) {
+      Environment environment, Settings settings, CatalogLog log, SessionManager sessions) {
     this.environment = environment;
-    this.catalog = catalog;
+    catalog = log.getCatalog();
     this.sessions = sessions;
     heartbeatNanos = settings.get(RuntimeSettings.HEARTBEAT_INTERVAL).toNanos();
     startupWaitNanos = settings.get(AssignmentSettings.STARTUP_WAIT).toNanos();
     maxClockOffsetMicros = settings.get(ClockSettings.MAX_OFFSET).toNanos() / 1000;
-    activationNanos = environment.getMonotonicNanos();
-    lastArrivalNanos = activationNanos;
+    lastArrivalNanos = environment.getMonotonicNanos();
+    EventLoop loop = log.getLoop();
+    loop.schedule(
+        Duration.ofNanos(RECONNECTION_HEARTBEAT_COUNT * heartbeatNanos),
+        () -> endReconnection(loop));
+  }
+
+  /**
+   * This event follows the registrations that arrived in time, however long the queue is. A
+   * session's first heartbeat is queued only after its registration, so a second event follows
+   * those.
+   */
+  private void endReconnection(EventLoop loop) {
+    if (sessions.getSessions().stream().allMatch(ServerSession::hasHeartbeat)) {
+      hasReconnectionTimedOut = true;
+    } else {
+      loop.schedule(Duration.ofNanos(heartbeatNanos), () -> hasReconnectionTimedOut = true);
+    }
   }
 
   /** Returns the connected servers that may keep ranges, report on time and can write. */
@@ -215,8 +233,7 @@ public final class ServerPool implements CatalogListener, SessionListener {
 
   /** Returns whether a new coordinator still expects first heartbeats, which name the standbys. */
   public boolean isReconnecting() {
-    return environment.getMonotonicNanos() - activationNanos
-            < RECONNECTION_HEARTBEAT_COUNT * heartbeatNanos
+    return !hasReconnectionTimedOut
         && selectServers(ServerSession::hasHeartbeat).size()
             < catalog.getServers().stream().filter(CatalogServer::isLive).count();
   }
