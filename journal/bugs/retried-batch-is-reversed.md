@@ -16,7 +16,7 @@ Sorting each response in the server was rejected: it misses statuses in differen
 
 Rejecting a refused entry's successors until the sender knows of it was rejected by reasoning. It costs a round trip for each refusal, and Google's clients do not tell what they have received.
 
-**Open.** The lookup covers one request. A retry by one of Google's clients can have over 1 MiB of the row's entries between the two, or have no tokens, or [tokens without a start time](new-token-before-repeat-refused.md) and a new owner. `appliesNoRefusedEntryBehindALaterOneInAnotherRequest` is expected to fail.
+**Open.** The lookup covers one request. A retry by one of Google's clients can have over 1 MiB of the row's entries between the two, or have no tokens, or [tokens without a start time](new-token-before-repeat-refused.md) and either a new owner or 4,096 later refusals on the server, which evict theirs from `RefusedTokens`. A larger set would only move that limit. `appliesNoRefusedEntryBehindALaterOneInAnotherRequest` and `appliesNoRefusedEntryBehindALaterOneAfterManyOtherRefusals` are expected to fail.
 
 **Test.** `BatchOrderTest.keepsTheOrderInTheRetryOfAnExpiredBatch`, `reportsTheEntriesOfAnEndedCallInTheirOrder` and `reportsNoRetryableStatusBeforeAnAppliedEntry`, and `WriteCallTest`.
 

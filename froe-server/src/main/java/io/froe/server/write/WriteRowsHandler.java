@@ -24,6 +24,7 @@ import io.froe.storage.range.Range;
 import io.froe.storage.range.admission.WriteAttempt;
 import io.froe.storage.range.admission.WriteOutcome;
 import io.froe.storage.range.context.WorkTracker;
+import io.froe.storage.range.state.RangeUnavailableException;
 import io.froe.storage.range.write.RetriedWrite;
 import io.froe.storage.row.TableSchema;
 import io.froe.storage.token.WriteToken;
@@ -79,6 +80,9 @@ final class WriteRowsHandler {
   private final BitSet isRejectedByIndex = new BitSet(0);
 
   private final Map<Integer, WorkTracker.Attempt> costlyAttemptsByIndex = new LinkedHashMap<>();
+
+  /** The retryable rejections of the entries whose order depends on an unavailable token. */
+  private final Map<Integer, Rejection> lookupRejectionsByIndex = new LinkedHashMap<>();
 
   /** The marked retries that are being compared with their rows. */
   private final Map<Integer, CompletableFuture<RangeResponse>> retriesByIndex =
@@ -180,6 +184,9 @@ final class WriteRowsHandler {
         followerRejection = null;
         pendingAdmission = null;
       }
+      if (followerRejection == null && !lookupRejectionsByIndex.isEmpty()) {
+        followerRejection = lookupRejectionsByIndex.get(index);
+      }
       boolean isSuperseded = isSupersededByIndex.get(index);
       // A revoked attempt is validated, and never applied.
       Rejection rejection =
@@ -229,6 +236,9 @@ final class WriteRowsHandler {
    * Finds the entries that are not applied although a later one of their row is. An earlier attempt
    * has refused them, and the cause may have ended since. A caller may also put a new token before
    * a repeated one, so a caller's token needs evidence of that attempt.
+   *
+   * <p>Adds undecidable entries to {@link #lookupRejectionsByIndex}, because their range may become
+   * ready before their admission.
    */
   private BitSet findSupersededEntries(TableSchema table, WriteRowsRequest request) {
     BitSet isSupersededByIndex = new BitSet(0);
@@ -260,11 +270,24 @@ final class WriteRowsHandler {
       } catch (InvalidRequestException invalidToken) {
         continue; // The entry gets that refusal.
       }
-      Range range = token == null ? null : host.findRange(table.getTableId(), entry.getRowKey());
-      if (token == null || token.isRetryMark() || range == null) {
+      if (token == null || token.isRetryMark()) {
         continue;
       }
-      if (!range.hasAppliedToken(token)) {
+      Range range = host.findRange(table.getTableId(), entry.getRowKey());
+      int firstUndecidedIndex = isNewByIndex.isEmpty() ? index : isNewByIndex.nextSetBit(0);
+      if (range == null) {
+        lookupRejectionsByIndex.put(firstUndecidedIndex, Rejections.WRONG_OWNER);
+        continue;
+      }
+      boolean isApplied;
+      try {
+        isApplied = range.hasAppliedToken(token);
+      } catch (RangeUnavailableException e) {
+        lookupRejectionsByIndex.put(
+            firstUndecidedIndex, Rejections.convertException(e, /* isWrite= */ true));
+        continue;
+      }
+      if (!isApplied) {
         isNewByIndex.set(index);
       } else if (appliedTokens.add(token)) {
         isNewByIndex.stream()

@@ -388,8 +388,12 @@ public final class Range {
         rowKey, operation, translator.getSchema(), token, attempt, budget);
   }
 
-  /** Also returns false for a token that the range has forgotten, or has not loaded yet. */
-  public boolean hasAppliedToken(WriteToken token) {
+  /**
+   * Also returns false for a token that the range has forgotten.
+   *
+   * @throws RangeUnavailableException if the range is stopped, or must first load or replay tokens
+   */
+  public boolean hasAppliedToken(WriteToken token) throws RangeUnavailableException {
     return stateMachine.hasAppliedToken(token);
   }
 

@@ -313,6 +313,52 @@ final class BatchOrderTest {
     assertThat(readNewRow()).isEmpty();
   }
 
+  /** The put's token postdates the new owner, so only the delete's token needs the data files. */
+  @Test
+  void appliesNoRetriedEntryBeforeTheTokensOfItsRowAreLoaded() throws IOException {
+    createNewFamily();
+    MutateRowsRequest.Builder batch = createPutToNewFamilyAndDelete(/* fillerCount= */ 0);
+    addTokens(batch);
+    batch.getEntriesBuilder(0).clearIdempotency();
+    setStartTime(batch.getEntriesBuilder(1));
+    cluster.getSimulation().await(startBatch(DIRECT, batch.clone().removeEntries(0)));
+    table.compactRanges();
+    table.moveRange("a", "server-2");
+    assertThat(readNewRow()).isEmpty();
+    cluster.getNetwork().injectFault("/WriteRows", NetworkFault.DROP_REQUEST);
+
+    cluster.getSimulation().await(startBatch(DIRECT, batch));
+
+    assertThat(readNewRow()).isEmpty();
+    assertThat(failuresByIndex).isEqualTo(Map.of(0, Code.UNKNOWN));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/retried-batch-is-reversed.md",
+      withExceptions = AssertionError.class)
+  void appliesNoRefusedEntryBehindALaterOneAfterManyOtherRefusals() throws IOException {
+    MutateRowsRequest.Builder batch = createPutToNewFamilyAndDelete(/* fillerCount= */ 0);
+    addTokens(batch);
+    cluster.getSimulation().await(startBatch("server-1", batch));
+    MutateRowsRequest.Builder otherBatch = MutateRowsRequest.newBuilder().setTableName(NAME);
+    for (int index = 0; index < 10_000; index++) {
+      MutateRowsRequest.Entry.Builder entry =
+          batch.getEntries(index % 2).toBuilder()
+              .setRowKey(ByteString.copyFromUtf8("b-other-" + index / 2));
+      if (index % 2 == 0) {
+        entry.getMutationsBuilder(0).getSetCellBuilder().clearValue();
+      }
+      otherBatch.addEntries(entry);
+    }
+    cluster.getSimulation().await(startBatch("server-1", otherBatch));
+    createNewFamily();
+
+    cluster.getSimulation().await(startBatch("server-1", batch));
+
+    assertThat(readNewRow()).isEmpty();
+  }
+
   /** The retry of the first entry is in a request of its own. */
   @Test
   @ExpectedToFail(

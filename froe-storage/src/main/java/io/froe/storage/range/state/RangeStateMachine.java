@@ -264,8 +264,12 @@ public final class RangeStateMachine implements TokenExpirer.TokenHolder {
     }
   }
 
-  public boolean hasAppliedToken(WriteToken token) {
+  public boolean hasAppliedToken(WriteToken token) throws RangeUnavailableException {
     synchronized (lock) {
+      WriteOutcome refusal = admission.checkTokenHistory(token);
+      if (refusal != null) {
+        throw new RangeUnavailableException(core, refusal);
+      }
       return tokens.hasApplied(token);
     }
   }

@@ -107,6 +107,14 @@ final class WriteAdmission {
     return checkAttempt(write, /* commits= */ step != ServingStep.BEGIN_TRANSACTION, nextCounter);
   }
 
+  /** Returns why the table may lack {@code token}, which starts a necessary load; else null. */
+  @Nullable WriteOutcome checkTokenHistory(WriteToken token) {
+    if (core.isStopped() || !core.isTableAvailable()) {
+      return WriteOutcome.NOT_OWNED;
+    }
+    return prepareTokenHistory(token) ? null : WriteOutcome.NOT_READY;
+  }
+
   /** Decides an edit of a replica, whose progress is unknown until its replay has ended. */
   WriteOutcome decideReplicatedEdit(long progressId) {
     TableDescriptor table = core.getSchema().getDescriptor();
