@@ -127,8 +127,15 @@ final class CollectorRequest {
   }
 
   MetricReader openReader() throws IOException {
-    reader = backend.store().openReader(resolveTable(), computeDeadline());
+    reader =
+        backend.store().openReader(resolveTable(), memory::getReservedBytes, computeDeadline());
     return reader;
+  }
+
+  /** Reserves memory beside the results of {@code openReader}, which share its budget. */
+  void reserveResponseBytes(MetricReader openReader, long byteCount) throws FroeException {
+    openReader.checkMemoryLimit(byteCount);
+    memory.reserveBytes(byteCount);
   }
 
   /** Returns whether the last attempt of a read has failed because other work held the memory. */

@@ -74,7 +74,8 @@ final class LabelEndpoints {
         for (T item : lister.listItems(reader, selector)) {
           // Unlike JSON, the text of a map can equal that of another.
           String text = item instanceof String string ? string : Protocol.GSON.toJson(item);
-          request.memory.reserveBytes(BYTES_PER_ITEM + (long) BYTES_PER_CHARACTER * text.length());
+          request.reserveResponseBytes(
+              reader, BYTES_PER_ITEM + (long) BYTES_PER_CHARACTER * text.length());
           itemsByText.put(text, item);
         }
       }

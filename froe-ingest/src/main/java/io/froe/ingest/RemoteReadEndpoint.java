@@ -32,15 +32,19 @@ final class RemoteReadEndpoint {
         && !message.getAcceptedResponseTypesList().contains(ReadRequest.ResponseType.SAMPLES)) {
       throw new HttpFailure(HTTP_BAD_REQUEST, "only the response type SAMPLES is supported");
     }
+    List<Selector> selectors =
+        message.getQueriesList().stream()
+            .map(query -> convertQuery(query, request.memory))
+            .toList();
     try (MetricReader reader = request.openReader()) {
       List<List<Series>> results = new ArrayList<>();
-      for (Query query : message.getQueriesList()) {
-        results.add(reader.readSamples(convertQuery(query, request.memory)));
+      for (Selector selector : selectors) {
+        results.add(reader.readSamples(selector));
       }
       ReadResponseEncoder encoder = new ReadResponseEncoder(results);
       long length = encoder.computeLength();
       // The message, the compressor's buffer, and the copy of its used part.
-      request.memory.reserveBytes(7 * length / 2);
+      request.reserveResponseBytes(reader, 7 * length / 2);
       return Response.createBinary(
               HTTP_OK,
               Protocol.PROTOBUF_TYPE,

@@ -4,6 +4,7 @@ import com.google.rpc.Code;
 import io.froe.client.status.FroeException;
 import io.froe.runtime.memory.MemoryBudget;
 import io.froe.runtime.memory.MemoryReservation;
+import java.util.function.LongSupplier;
 
 /** The memory that one read or write holds until it is closed. Not thread-safe. */
 final class CallMemory implements AutoCloseable {
@@ -15,17 +16,17 @@ final class CallMemory implements AutoCloseable {
   private final MemoryBudget budget;
   private final MemoryReservation reservation;
   private final String limitAdvice;
-  private final long heldBytes;
+  private final LongSupplier heldBytes;
   private long usedBytes;
   private boolean hasLackedMemory;
 
   /** {@code limitAdvice} ends the error for a call that can never fit {@code budget}. */
   CallMemory(MemoryBudget budget, String limitAdvice) {
-    this(budget, limitAdvice, /* heldBytes= */ 0);
+    this(budget, limitAdvice, /* heldBytes= */ () -> 0);
   }
 
   /** The same request holds {@code heldBytes} of {@code budget} elsewhere. */
-  CallMemory(MemoryBudget budget, String limitAdvice, long heldBytes) {
+  CallMemory(MemoryBudget budget, String limitAdvice, LongSupplier heldBytes) {
     this.heldBytes = heldBytes;
     this.limitAdvice = limitAdvice;
     this.budget = budget;
@@ -51,15 +52,20 @@ final class CallMemory implements AutoCloseable {
     if (missingBytes <= 0 || reservation.tryAddBytes(missingBytes + MIN_RESERVATION_BYTES)) {
       return;
     }
-    hasLackedMemory = heldBytes + usedBytes + MIN_RESERVATION_BYTES <= budget.getMaxBytes();
-    throw hasLackedMemory
-        ? new FroeException(Code.UNAVAILABLE, "other work holds the memory: " + budget)
-        : new FroeException(
-            Code.RESOURCE_EXHAUSTED,
-            "the request needs over maxBytes="
-                + budget.getMaxBytes()
-                + " of memory; "
-                + limitAdvice);
+    hasLackedMemory = false;
+    checkLimit(/* additionalBytes= */ 0);
+    hasLackedMemory = true;
+    throw new FroeException(Code.UNAVAILABLE, "other work holds the memory: " + budget);
+  }
+
+  /** Fails if the request with {@code additionalBytes} would not fit in an idle budget. */
+  void checkLimit(long additionalBytes) throws FroeException {
+    long requestBytes = heldBytes.getAsLong() + usedBytes + MIN_RESERVATION_BYTES;
+    if (requestBytes + additionalBytes > budget.getMaxBytes()) {
+      throw new FroeException(
+          Code.RESOURCE_EXHAUSTED,
+          "the request needs over maxBytes=" + budget.getMaxBytes() + " of memory; " + limitAdvice);
+    }
   }
 
   @Override

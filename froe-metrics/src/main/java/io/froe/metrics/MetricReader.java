@@ -69,6 +69,11 @@ public final class MetricReader implements AutoCloseable {
     memory.reserveBytes(byteCount);
   }
 
+  /** Fails with RESOURCE_EXHAUSTED if the request can never hold {@code additionalBytes} more. */
+  public void checkMemoryLimit(long additionalBytes) throws FroeException {
+    memory.checkLimit(additionalBytes);
+  }
+
   /** Returns whether a read has failed because other work held the memory. */
   public boolean hasLackedMemory() {
     return memory.hasLackedMemory();

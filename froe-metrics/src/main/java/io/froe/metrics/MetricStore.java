@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -95,7 +96,7 @@ public final class MetricStore {
         new CallMemory(
             memory.getBudget(MemoryUse.COLLECTOR_REQUESTS),
             "send fewer new series at once",
-            heldBytes);
+            () -> heldBytes);
     try {
       return startWrite(batch, deadlineNanos, caller, indexMemory);
     } catch (RuntimeException e) {
@@ -139,8 +140,12 @@ public final class MetricStore {
         });
   }
 
-  /** Returns a reader for one request. Blocks, and fails as {@link #createBatch} does. */
-  public MetricReader openReader(String tableName, long deadlineNanos) throws IOException {
+  /**
+   * Returns a reader for one request, which holds {@code heldBytes} of the memory for queries
+   * elsewhere. Blocks, and fails as {@link #createBatch} does.
+   */
+  public MetricReader openReader(String tableName, LongSupplier heldBytes, long deadlineNanos)
+      throws IOException {
     TableDescriptor table = environment.await(awaitTable(tableName, deadlineNanos));
     return new MetricReader(
         new TableScanner(
@@ -151,7 +156,8 @@ public final class MetricStore {
             deadlineNanos),
         new CallMemory(
             memory.getBudget(MemoryUse.QUERIES),
-            "select fewer series or a shorter time, or raise query.memory-fraction"),
+            "select fewer series or a shorter time, or raise query.memory-fraction",
+            heldBytes),
         /* isIndexComplete= */ () -> table.getIndexRepairVersion() == 0 && hasSameVersion(table));
   }
 

@@ -352,6 +352,23 @@ final class CollectorsIT {
         .allMatch(body -> body.contains("truncated") || body.contains("requiredBytes=65536"));
   }
 
+  @Test
+  void refusesAReadWhoseResponseDoesNotFitBesideItsSeries() throws IOException {
+    createTable("oversized");
+    CollectorClient server = new CollectorClient(cluster.getNode("server-0").getHttpEndpoint());
+    String body =
+        IntStream.range(0, 1000)
+            .mapToObj(index -> "m,padding=" + "x".repeat(400) + ",id=" + index + " v=1 1")
+            .collect(Collectors.joining("\n"));
+    assertResponse(server.postText("/write?db=oversized&precision=s", body), 204, "");
+
+    // Each selector charges its series to the reader, and their text to the response.
+    assertResponse(
+        server.postText("/api/v1/series?table=oversized", "match%5B%5D=m_v&".repeat(200)),
+        400,
+        "query.memory-fraction");
+  }
+
   private static void assertResponse(
       HttpResponse<String> response, int status, String bodyPattern) {
     assertThat(response.statusCode()).as(response.body()).isEqualTo(status);

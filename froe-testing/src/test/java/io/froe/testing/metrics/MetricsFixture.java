@@ -116,7 +116,10 @@ final class MetricsFixture implements AutoCloseable {
         process,
         () -> {
           try (MetricReader reader =
-              store.openReader(TABLE_NAME, process.getMonotonicNanos() + TIMEOUT_NANOS)) {
+              store.openReader(
+                  TABLE_NAME,
+                  /* heldBytes= */ () -> 0,
+                  process.getMonotonicNanos() + TIMEOUT_NANOS)) {
             return read.runRead(reader);
           }
         });
