@@ -10,6 +10,8 @@
 
 **Test.** `DataNodeChangesIT.restoresTheReplicasOfADiskThatIsRemovedFromARunningNode`.
 
-**Cost.** Two `stat` calls a second for each volume. Beyond `dfs.datanode.failed.volumes.tolerated`, the DataNode exits.
+**Cost.** Two `stat` calls a second for each volume.
+
+**Undone for a DataNode's last volume, and beyond `dfs.datanode.failed.volumes.tolerated`.** The DataNode exited then. In an independent check its supervisor restarted it, and it formatted the empty mount point. Writes went there, and the remount hid them: after three nodes' disks were absent for 30 s, 14 files had no replica. Such a node now keeps running as before, stores no segment on that volume, and its replicas stay counted. Only that check's script covers this case. An exit with code 2 would keep systemd from restarting it, but not every supervisor.
 
 **Limit.** The verdict shows the missing replicas, and only the DataNode's log and HDFS's metrics name the volume. A disk that fails while the kernel still caches that file's entry is left to HDFS's own check.

@@ -15,9 +15,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Fails each volume whose disk has been removed from a running DataNode, so that the NameNode stops
- * counting its replicas. HDFS checks a volume only after an I/O error, and that check passes on an
- * empty mount point, because it creates the missing directories.
+ * Fails each volume whose disk has been removed from a DataNode that can run without it, so that
+ * the NameNode stops counting its replicas. HDFS checks a volume only after an I/O error, and that
+ * check passes on an empty mount point, because it creates the missing directories.
  */
 public record VolumeMonitor(DataNode dataNode) {
   private static final Logger logger = LoggerFactory.getLogger(VolumeMonitor.class);
@@ -47,17 +47,28 @@ public record VolumeMonitor(DataNode dataNode) {
 
   private void failRemovedVolumes() throws IOException {
     Set<FsVolumeSpi> removedVolumes = new HashSet<>();
+    int volumeCount;
     try (FsVolumeReferences volumes = dataNode.getFSDataset().getFsVolumeReferences()) {
+      volumeCount = volumes.size();
       for (FsVolumeSpi volume : volumes) {
         if (!isMounted(volume)) {
-          logger.error("volume={} has failed: its current/VERSION file is inaccessible", volume);
           removedVolumes.add(volume);
         }
       }
     }
-    // This waits until every reference to these volumes is closed.
-    if (!removedVolumes.isEmpty()) {
+    // A DataNode that exited would be restarted, and would format the empty mount points.
+    if (!removedVolumes.isEmpty()
+        && removedVolumes.size() < volumeCount
+        && toleratesFailures(removedVolumes.size())) {
+      logger.error("volumes={} have failed: current/VERSION is inaccessible", removedVolumes);
+      // This waits until every reference to these volumes is closed.
       dataNode.handleVolumeFailures(removedVolumes);
     }
+  }
+
+  private boolean toleratesFailures(int newFailureCount) {
+    int toleratedCount = dataNode.getDnConf().getVolFailuresTolerated();
+    return toleratedCount == DataNode.MAX_VOLUME_FAILURE_TOLERATED_LIMIT
+        || dataNode.getFSDataset().getNumFailedVolumes() + newFailureCount <= toleratedCount;
   }
 }
