@@ -178,32 +178,37 @@
 - [An abandoned collector request could replace a later write](bugs/abandoned-collector-request.md)
 - [The numbered retry of a batch with thousands of entries for one row times out](bugs/batch-retry-times-out.md)
 - [A bulk write of Google's Java client erased a later write after `cancel(false)`](bugs/cancelled-bulk-erases-write.md)
-- [A coarse sum is absent if one finer sum overflows](bugs/chained-sum-is-absent.md)
 - [A coordinator's crash during a change holds that table or range until the takeover](bugs/change-waits-for-takeover.md)
+- [A DataNode reported intact replicas as lost after a second rollback, or as a clone](bugs/cloned-datanode-reports-loss.md)
+- [A DataNode that is no HDFS superuser deletes no segment](bugs/datanode-needs-superuser.md)
 - [A write of the Bigtable API can appear after a read that followed its call](bugs/delayed-write-follows-read.md)
 - [The drain of a server with early writes waits for the seal](bugs/drain-waits-for-seal.md)
 - [After a power loss, one unreadable replica blocks the seal](bugs/failed-volume-blocks-seal.md)
+- [A write that ended its server could reach every server](bugs/fatal-write-reaches-every-owner.md)
 - [Five unrelated kills during one range's recovery closed it for 5 minutes](bugs/five-kills-isolate-range.md)
 - [On disks that were full to the last byte, no table could be deleted](bugs/full-disks-block-deletion.md)
 - [Full scratch disks block a recovery](bugs/full-scratch-disks-block-recovery.md)
 - [One timestamp in nanoseconds fails a query for all rows](bugs/future-sample-fails-query.md)
 - [A cancelled write of Google's Java client can erase a later write](bugs/google-java-cancel-follows-ping.md)
-- [A coordinator in an isolated rack fences the other racks' servers](bugs/isolated-coordinator-fences-others.md)
 - [Rollups with many groups on one server fail each other](bugs/large-rollups-starve-each-other.md)
 - [Without a NameNode, a server that has used up its open log files stops writing](bugs/last-log-file-needs-namenode.md)
+- [Servers that returned late stayed almost empty](bugs/late-servers-stay-empty.md)
 - [Logs kept replacing their files while all DataNodes were slow](bugs/logs-sustain-overload.md)
+- [A NameNode whose host dropped only full-size packets was not replaced](bugs/namenode-host-drops-large-packets.md)
 - [After a crash, new change readers and the first flush wait for the whole log](bugs/new-change-readers-wait-for-split.md)
 - [One call of Google's Node client can store its value as two versions](bugs/node-retry-adds-version.md)
 - [Retries of the Node client restore deleted rows if its calls share one options object](bugs/node-shared-options-restore-deleted.md)
 - [The oldest summaries of a rollup can be partial](bugs/oldest-summaries-are-partial.md)
+- [An isolated write also blocks other writes of its row and size](bugs/other-large-write-is-isolated.md)
 - [After an outage of over a minute, some deletes wait for the operator](bugs/outage-needs-accept-time.md)
 - [After a reboot, DataNodes that could be clones delay all writes until the seal](bugs/possible-clones-delay-early-writes.md)
 - [One call of a Google Python client can be applied twice](bugs/python-retry-applies-twice.md)
 - [The pages that a query read ahead ended the server, or failed the query](bugs/query-read-ahead-exhausts-memory.md)
+- [The loss of one of three racks and of another DataNode blocks a seal](bugs/rack-and-node-block-seal.md)
+- [The replicas on a disk that was removed from a running DataNode stayed counted](bugs/removed-volume-stays-counted.md)
 - [After a whole restart, requests that need the time wait for most servers](bugs/restart-waits-for-clock-quorum.md)
 - [A retried batch applied a row's entries in reverse](bugs/retried-batch-is-reversed.md)
-- [`rolling restart` stops the last usable coordinator](bugs/rolling-accepts-unusable-standby.md)
-- [`rolling restart` stops one of the last three writable DataNodes](bugs/rolling-counts-full-datanode.md)
+- [`rolling restart` accepts a standby coordinator that reaches no DataNode](bugs/rolling-accepts-standby-without-datanodes.md)
 - [A flush of samples with long keys makes a range unreadable, or ends its servers](bugs/root-index-exhausts-heap.md)
 - [On a slow link, one client's writes deferred each other](bugs/slow-link-defers-own-writes.md)
 - [A timeout of a dependent stage dropped a page of changes or rows](bugs/stage-timeout-drops-changes.md)
@@ -245,6 +250,8 @@
 - [Applied writes ended with CANCELLED, which means "not applied"](bugs/cancelled-write-applied.md)
 - [A cancelled write of `froe-client` can erase a later write](bugs/cancelled-write-follows-later-write.md)
 - [`LOWER` and `UPPER` held threads long after their query had ended](bugs/case-mapping-ignores-cancellation.md)
+- [A rollup of a rollup stopped without the progress table](bugs/chained-rollup-needs-progress-table.md)
+- [A coarse sum was absent if one finer sum overflowed](bugs/chained-sum-is-absent.md)
 - [Among too many ReadChangeStream calls, one can wait long for its turn](bugs/change-call-turns-are-unordered.md)
 - [ReadChangeStream calls stopped advancing when their memory budget was full](bugs/change-calls-starve-polls.md)
 - [A clock that had been ahead hid the loss of changes from their reader](bugs/change-loss-hidden-by-clock.md)
@@ -262,7 +269,6 @@
 - [Steps of all clocks of under a minute each hid cells early](bugs/clock-steps-add-up.md)
 - [The response of a cloned DataNode counted as a fence](bugs/clone-counts-as-fence.md)
 - [The clone of a DataNode's disk shared its rollback counter](bugs/cloned-datanode-disk.md)
-- [A DataNode reported intact replicas as lost after a second rollback, or as a clone](bugs/cloned-datanode-reports-loss.md)
 - [A close or a cancellation skipped entries in the middle of a row's batch](bugs/close-skips-batch-entries.md)
 - [A cluster in a directory with a space or a non-ASCII letter failed, and wrote outside it](bugs/cluster-directory-not-ascii.md)
 - [`cluster down` in a moved directory reported success, and stopped nothing](bugs/cluster-down-in-moved-directory.md)
@@ -325,6 +331,7 @@
 - [A finished export was empty after a power loss](bugs/export-not-synced.md)
 - [Overlapping exports published a corrupt file](bugs/export-overlap-corrupts-file.md)
 - [`backup export` archived another cluster's file](bugs/export-reads-other-cluster.md)
+- [Saved writes could not be exported after `replication stop`](bugs/export-refuses-after-stop.md)
 - [`backup export --verify` replaced a good export after a restore of the catalog](bugs/export-replaced-by-retaken-backup.md)
 - [An export replaced a symbolic link whose target did not exist](bugs/export-replaces-dangling-link.md)
 - [`export` erased a file that it should append to, and widened a file's mode](bugs/export-replaces-destination.md)
@@ -356,6 +363,7 @@
 - [Held reads of many keys made a server refuse reads of healthy ranges](bugs/held-reads-refuse-healthy-reads.md)
 - [Writes held for a dead server failed the writes to a healthy range that moved](bugs/held-writes-fail-moving-range.md)
 - [A hung disk of one DataNode stopped the writes of the server on its host](bugs/hung-local-read-stops-writes.md)
+- [A marker's write on a hung volume had no timeout in the log](bugs/hung-marker-write-delays-segment.md)
 - [An idle log stayed on a segment that had lost a replica](bugs/idle-log-keeps-degraded-segment.md)
 - [Idle streams fill a relay's budget](bugs/idle-streams-fill-relay.md)
 - [The import summary miscounted the cells that a max-versions rule hides](bugs/import-collected-count-wrong.md)
@@ -377,10 +385,12 @@
 - [The interceptor held a write behind batches that change other columns](bugs/interceptor-serializes-batches.md)
 - [The token interceptor swapped the tokens of equal entries in a retry](bugs/interceptor-swaps-tokens.md)
 - [Seven integration tests failed now and then](bugs/intermittent-integration-tests.md)
+- [`KeyboardInterrupt` skipped the Python package's delay](bugs/interrupt-skips-python-delay.md)
 - [No command reached the rows of a former primary whose successor was lost during the rejoin](bugs/interrupted-rejoin-locks-table.md)
 - [One marker without a descriptor stopped the repair of all logs](bugs/invalid-marker-stops-repairs.md)
 - [An invalid write got UNKNOWN if its owner died](bugs/invalid-write-reports-unknown.md)
 - [An isolated compaction stops a change stream at a drop](bugs/isolated-compaction-stops-stream.md)
+- [A coordinator in an isolated rack fences the other racks' servers](bugs/isolated-coordinator-fences-others.md)
 - [One ReadChangeStream call exhausted a server's heap](bugs/joined-tokens-exhaust-heap.md)
 - [Empty JournalNodes copied a journal that lacked an earlier segment](bugs/journal-gap-passes-commit-check.md)
 - [After a disk error, a JournalNode closed its ports and never exited](bugs/journalnode-hangs-after-disk-error.md)
@@ -393,6 +403,8 @@
 - [The output of a killed CSV export could import as complete](bugs/killed-csv-export-accepted.md)
 - [No replica was verified on a file system with blocks over 256 KB](bugs/large-block-size-stops-verification.md)
 - [A cell near the size limit keeps a former primary from rejoining](bugs/large-cell-blocks-rejoin.md)
+- [Concurrent large reads of metrics failed each other](bugs/large-metric-reads-fail-each-other.md)
+- [A write whose postings could never fit got 503 forever](bugs/large-postings-retry-forever.md)
 - [The numbered retry of a very large batch is partly refused as overload](bugs/large-retry-refused.md)
 - [A large row could not be read while another scan ran on its server](bugs/large-row-read-evicted.md)
 - [Deleting one series stopped a rollup for good](bugs/large-summary-row-stops-rollup.md)
@@ -400,7 +412,6 @@
 - [After drains, one server's wrong clock became the cluster's time](bugs/last-server-sets-cluster-time.md)
 - [A dead forwarder's delayed delete erased a later write](bugs/late-attempt-erases-write.md)
 - [The first attempt of a repeated DropRowRange deleted later writes](bugs/late-drop-row-range.md)
-- [Servers that returned late stayed almost empty](bugs/late-servers-stay-empty.md)
 - [A full or hung temporary directory made a read end or block a server](bugs/late-zstd-load.md)
 - [An abandoned warm-up leaked the replay budget, and a later cold recovery never ended](bugs/leaked-replay-budget.md)
 - [ListBackups listed an older, imported backup first](bugs/list-backups-order.md)
@@ -411,9 +422,12 @@
 - [Concurrent reads of files with qualifiers of 16 KiB exhausted the heap](bugs/long-key-index-heap.md)
 - [A long list of keys gave one row for each page](bugs/long-key-list-reads-one-row-per-page.md)
 - [A test of accepted losses corrupted a file without edits](bugs/loss-test-corrupted-no-edit.md)
+- [A loss in a fine rollup replaced a complete coarse summary](bugs/lost-summaries-make-coarse-partial.md)
+- [Saturated servers were fenced during the recovery from a power loss](bugs/mass-recovery-fences-busy-servers.md)
 - [`--max-age 6M` meant six minutes](bugs/max-age-uppercase-m.md)
 - [The label API refused Prometheus's maximal time](bugs/maximal-end-is-refused.md)
 - [After a merge, a replica can change a GC rule before earlier writes](bugs/merged-ranges-misplace-rule-change.md)
+- [A read of metrics that waited for an accepted loss missed series](bugs/metric-read-spans-loss.md)
 - [The deletion of old mirror files stopped assignments and table changes](bugs/mirror-cleanup-blocks-recovery.md)
 - [The closed segments of the mirror's log never regained a replica](bugs/mirror-log-not-repaired.md)
 - [Under a stalled mirror, coordinators replaced each other every 20 s](bugs/mirror-stall-replaces-coordinators.md)
@@ -426,13 +440,13 @@
 - [An active NameNode that was cut off from the workers was never replaced](bugs/namenode-cut-off-from-workers.md)
 - [A hung disk under the active NameNode stopped the cluster](bugs/namenode-disk-hang-stops-cluster.md)
 - [One broken link between the NameNode hosts undid a failover](bugs/namenode-failover-undone.md)
-- [A NameNode whose host dropped only full-size packets was not replaced](bugs/namenode-host-drops-large-packets.md)
 - [One broken link made the NameNodes replace each other without end](bugs/namenodes-replace-each-other.md)
 - [A GC rule with nested unknown fields kept every server from joining](bugs/nested-gc-rule.md)
 - [One deeply nested entry failed other clients' writes](bugs/nested-value-fails-batch.md)
 - [The catalog's mirror and backup manifests had new fields under the old version](bugs/new-fields-in-old-format.md)
 - [A new segment was abandoned although it had a quorum](bugs/new-segment-with-quorum-abandoned.md)
 - [A new coordinator reported `healthy` beside unavailable ranges](bugs/new-term-reports-healthy.md)
+- [A new write was refused before a repeated token of its row](bugs/new-token-before-repeat-refused.md)
 - [`delete --all | tee log` did not ask](bugs/no-prompt-with-redirected-output.md)
 - [A binary key that a filter removed broke a scan of Google's Node client](bugs/node-scan-after-binary-key.md)
 - [A scan of Google's Node client that reached its timeout ended successfully with rows missing](bugs/node-scan-truncated-at-timeout.md)
@@ -450,7 +464,9 @@
 - [A restore from an outdated copy lost a recovered server's writes, and reported no loss](bugs/outdated-copy-hides-recovered-server.md)
 - [New segments skipped a readmitted DataNode](bugs/outdated-report-hides-readmitted-node.md)
 - [Concurrent exports of two backups of one name replaced each other](bugs/overlapping-backup-exports.md)
+- [A read of metrics that could never fit was repeated for 25 s](bugs/oversized-read-blocks-queries.md)
 - [Partitions or unrelated kills closed a healthy range until an operator acted](bugs/partitions-isolate-range.md)
+- [A past pause of the NameNode kept a cut-off coordinator active](bugs/past-stall-delays-yield.md)
 - [A paused server held threads of the piece port without limit](bugs/paused-peer-holds-piece-thread.md)
 - [A backup lacked the cells that expired while it was being created](bugs/pending-backup-loses-expiring-cells.md)
 - [A busy server with many ranges fell ever further behind its assignments](bugs/periodic-events-accumulate.md)
@@ -491,6 +507,7 @@
 - [A valid regular expression that repeats a literal brace was refused](bugs/regex-literal-brace.md)
 - [A rejoin deleted the last copy of writes that the new primary had lost](bugs/rejoin-discards-last-copy.md)
 - [A former primary rejoined without the cells that a raised max-age had kept](bugs/rejoin-keeps-expired-gaps.md)
+- [A relay counted 64 KiB for a response of any size](bugs/relay-omits-large-responses.md)
 - [A delayed write of the released `froe-client` can erase a later write](bugs/released-client-writes-late.md)
 - [The repair of corrupt replicas deleted the last intact one](bugs/remover-deletes-last-intact-replica.md)
 - [The runbook's repair let an empty JournalNode vote](bugs/repaired-journalnode-votes.md)
@@ -507,6 +524,7 @@
 - [`catalog restore` did not keep the unreadable log of a dead server](bugs/restore-drops-sealed-log.md)
 - [`catalog restore` did not keep a partly unreadable log](bugs/restore-drops-unreadable-log.md)
 - [A restored table lost its version limits](bugs/restore-drops-version-limit.md)
+- [A restore after an old NameNode disk used up all family ids](bugs/restore-exhausts-family-ids.md)
 - [`catalog restore` lost the writes of a range that had just been assigned](bugs/restore-loses-assigned-range.md)
 - [`catalog restore` lost a confirmed family and its writes, and reported no loss](bugs/restore-loses-family-unlisted.md)
 - [`catalog restore` reported `keeps_all_edits: true` although files had no replica](bugs/restore-report-omits-unreadable-files.md)
@@ -521,10 +539,13 @@
 - [A numbered retry restored a collected version after its GC rule was relaxed](bugs/retry-restores-collected-version.md)
 - [A numbered retry can restore a value that was overwritten at the same timestamp](bugs/retry-restores-overwritten-cell.md)
 - [A numbered retry restores a value that the drop of its family or table deleted](bugs/retry-survives-family-drop.md)
+- [A NameNode outage rolled the real messages out of a coordinator's log files](bugs/retry-warnings-fill-logs.md)
 - [The verdict was `healthy` while a ZooKeeper member was outside the quorum](bugs/returning-zookeeper-member.md)
 - [A DataNode at the former address of another reported that node's replicas as lost](bugs/reused-datanode-address.md)
 - [Reversed scans of a recovered range stalled reads of healthy ranges](bugs/reversed-read-of-standby-run.md)
 - [A rolled-back DataNode at the address of another reported that node's replicas as lost](bugs/rolled-back-datanode-at-other-address.md)
+- [`rolling restart` stopped the last usable coordinator](bugs/rolling-accepts-unusable-standby.md)
+- [`rolling restart` stopped one of the last three writable DataNodes](bugs/rolling-counts-full-datanode.md)
 - [A failed server step blocked every repeat of `rolling restart`](bugs/rolling-repeat-blocked-by-drain.md)
 - [A rollup's checkpoints outlived its summaries](bugs/rollup-checkpoint-outlives-summaries.md)
 - [A rollup failed for good if many groups shared one key prefix](bugs/rollup-fails-for-many-groups.md)
@@ -558,6 +579,8 @@
 - [A server with another `store.root` acknowledged writes that could not be recovered](bugs/server-with-wrong-root.md)
 - [Servers left the active coordinator for a dead one](bugs/servers-abandon-successor.md)
 - [A delay of 250 ms counts as a leader's silence](bugs/short-delay-counts-as-silence.md)
+- [A signal handler's ordinary exception skipped the Python package's delay](bugs/signal-timeout-skips-python-delay.md)
+- [One fault of three servers isolated a harmless query](bugs/simultaneous-kills-isolate-query.md)
 - [A delete on a slow link was applied after its timeout](bugs/slow-link-late-delete.md)
 - [A query never resumed with a round trip of over 1 s](bugs/slow-link-query-never-resumes.md)
 - [A slow link between the control hosts caused failovers without end](bugs/slow-link-repeats-failovers.md)
@@ -570,9 +593,11 @@
 - [Early writes waited for up to 10 s after a spill had freed their memory](bugs/spill-wakes-no-write.md)
 - [The files that a replay had spilled stopped all writes of the new owner](bugs/spilled-files-stop-writes.md)
 - [`SPLIT` of `BYTES` ended a server](bugs/split-bytes-exhausts-heap.md)
+- [Each event of the split queue visited all tasks](bugs/split-statuses-visit-all-tasks.md)
 - [Some literals and functions differed from GoogleSQL](bugs/sql-functions-differ-from-reference.md)
 - [SQL on a metrics table returned the rows of its index](bugs/sql-returns-index-rows.md)
 - [An applied conditional write ended with INVALID_ARGUMENT](bugs/stack-overflow-hides-applied-write.md)
+- [A standby NameNode exited in a failover after its JournalNodes had restarted](bugs/stale-connection-ends-standby.md)
 - [An earlier, repaired outage made a coordinator block all recoveries for minutes](bugs/stale-yield-count.md)
 - [A coordinator that could create no file kept the election](bugs/stalled-coordinator-keeps-election.md)
 - [A stalled disk under a NameNode on a host of its own stopped HDFS](bugs/stalled-local-edit-log.md)
@@ -585,8 +610,10 @@
 - [`export` and `stop` after an interrupted rejoin lost acknowledged writes](bugs/stopped-rejoin-loses-writes.md)
 - [A stopping server's health check failed before its calls had finished](bugs/stopping-server-fails-health-check.md)
 - [`froe stress` and the fault `extreme-requests` could not start their clients](bugs/stress-lacks-class-path.md)
+- [A new coordinator recovered logs cold while their standbys' heartbeats were queued](bugs/successor-ignores-queued-standbys.md)
 - [Two results of a switch of sites were wrong](bugs/switch-reports-mislead.md)
 - [A coordinator's takeover makes dozens of successive NameNode calls](bugs/takeover-calls-are-serial.md)
+- [A new coordinator's first verdict took 1.6 s on 400 servers](bugs/takeover-delays-first-verdict.md)
 - [A takeover without most servers made rule changes and some deletes wait for the operator](bugs/takeover-refuses-deletes.md)
 - [`bench telemetry` reported correct answers as wrong](bugs/telemetry-benchmark-false-errors.md)
 - [Concurrent reads of a column with many time-range deletes exhausted the heap](bugs/time-range-delete-heap.md)
@@ -595,6 +622,7 @@
 - [With TLS, HAProxy closed the connections of a busy server](bugs/tls-check-closes-busy-server.md)
 - [A token without start_time was applied again, although it was repeated 2 s before](bugs/token-expires-without-start-time.md)
 - [After clocks that were ahead are corrected, writes with tokens are refused](bugs/token-horizon-in-future.md)
+- [A retried batch restored deleted rows while a new owner loaded its tokens](bugs/tokens-load-during-retry.md)
 - [After DataNodes were replaced, `log dump` failed and `catalog restore` reported a false loss](bugs/tools-ignore-prefix-copy.md)
 - [Two DataNodes that refused segments stopped a log for good](bugs/trial-file-ignores-suspects.md)
 - [A CSV export that was truncated after a space or a quote imported with an altered value](bugs/truncated-csv-export-unrecognized.md)

@@ -12,9 +12,9 @@ Nine checks ran unchanged processes, for 12 to 45 minutes on four to eight busy 
 | Fixes of storage and SQL | 12 model checks with 4 KB keys, 11 recoveries without scratch space, 200 sums | One regression: a harmless query was isolated |
 | Fixes of clients, clocks and rollups | 17,000 cancellations, 3,300 ordered batches, 26,213 summaries | Two regressions: a refused write, and a stopped rollup |
 | Second fixes of data paths | Three chained rollups, 120 large collector bodies | A retry restored deleted rows, in two ways; three lesser bugs |
-| Second fixes of recoveries and `rolling` | See below | `rolling` accepted a standby without DataNodes |
+| Second fixes of recoveries and `rolling` | 471,000 entries and 195,000 row reads, with a rolling upgrade of 18 nodes | [A restart formatted an empty mount point](../bugs/removed-volume-stays-counted.md), a regression; [`rolling` accepted a standby without DataNodes](../bugs/rolling-accepts-standby-without-datanodes.md) |
 
-No check has tried the fixes for the finds of the last two rows, [the wait for queued heartbeats](../bugs/successor-ignores-queued-standbys.md), or the relay's accounting. The limit on route pages was only read.
+No check has tried the fixes for the finds of the last two rows, [the wait for queued heartbeats](../bugs/successor-ignores-queued-standbys.md), or the relay's accounting. The limit on route pages, the fingerprint without a MAC address, the timeout of a marker's write and the exemption of saturated hosts were only read.
 
 ## Leads
 
@@ -24,6 +24,7 @@ Each was seen once, or only read.
 - Change readers of one partition share a position in the queue: 2 of 400 were unserved after 50 s.
 - A server with lagging routes can still use a rollup's or an index's state from before an accepted loss. Both models assume that all servers learn it at once.
 - After a rack's crash on 400 servers, at least one range had no ready standby for 100 s.
+- The death of two JournalNodes ends both NameNodes within 1 s, so `OutageCheckpointer` saves no image.
 - In a rollback, `rolling` checks only the standby coordinator's versions.
 
 ## Changed tests
@@ -34,4 +35,5 @@ Each was seen once, or only read.
 | `BatchOrderTest` | The retry of a large batch no longer checks the failures' cause, or that only a row's first one has expired |
 | `CursorMemoryTest` | A cursor holds one segment of an index. An independent reading confirmed the new bound |
 | `CatalogRestoreTest`, `BackupIT` | Expect `keeps_all_edits: false` without the mirror's last file. Two dropped checks were restored after a reading; nobody else read the change to `BackupIT` |
+| `SilentRackTest` | One case now isolates a whole rack, and expects two fences instead of none |
 | `ArchitectureTest` | Allows `BatchOperation` in the interceptors |
