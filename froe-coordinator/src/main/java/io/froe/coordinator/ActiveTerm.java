@@ -32,9 +32,12 @@ import io.froe.coordinator.session.DeliveryMonitor;
 import io.froe.coordinator.session.Publisher;
 import io.froe.coordinator.session.ServerBarrier;
 import io.froe.coordinator.session.ServerRequests;
+import io.froe.coordinator.session.ServerSession;
+import io.froe.coordinator.session.SessionListener;
 import io.froe.coordinator.session.SessionManager;
 import io.froe.coordinator.store.CatalogLog;
 import io.froe.coordinator.version.VersionFinalizer;
+import io.froe.protocol.Heartbeat;
 import io.froe.runtime.Environment;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.Settings;
@@ -133,8 +136,15 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, HealthMoni
             barrier,
             maintenance)
         .forEach(catalog::addListener);
-    List.of(deliveries, publisher, loads, failureTimes, pool, operations, barrier, health, isolator)
+    List.of(deliveries, publisher, loads, failureTimes, pool, operations, barrier, health)
         .forEach(sessions::addListener);
+    sessions.addListener(
+        new SessionListener() {
+          @Override
+          public void onHeartbeat(ServerSession session, Heartbeat heartbeat) {
+            isolator.recordHeartbeat(session.getIncarnation());
+          }
+        });
     recoveries.addLeaseExpiryListener(barrier::markLeaseExpired);
     health.addKillListener(isolator::recordKill);
     loads.addReportListener(timelines::examineRange);

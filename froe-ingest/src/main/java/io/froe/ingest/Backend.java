@@ -11,8 +11,9 @@ import io.froe.runtime.ClusterClock;
 import io.froe.runtime.Environment;
 import io.froe.runtime.memory.MemoryPool;
 import io.froe.server.TableServer;
-import io.froe.storage.range.context.WorkTracker;
+import io.froe.server.scheduling.TrackedRequest;
 import java.util.List;
+import java.util.function.Function;
 
 /** What all requests of one server share. */
 record Backend(
@@ -21,7 +22,7 @@ record Backend(
     RoutingTable routingTable,
     MemoryPool memory,
     ClusterClock clock,
-    WorkTracker workTracker) {
+    Function<String, TrackedRequest> requestTracker) {
 
   static Backend create(Environment environment, TableServer.DataAccess access) {
     return new Backend(
@@ -35,7 +36,7 @@ record Backend(
         access.dispatcher().getRoutingTable(),
         access.memory(),
         access.clock(),
-        access.workTracker());
+        access::trackRequest);
   }
 
   List<String> listMetricsTables() {

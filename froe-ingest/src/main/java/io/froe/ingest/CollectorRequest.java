@@ -12,12 +12,11 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.Message;
 import io.froe.client.status.FroeException;
 import io.froe.metrics.MetricReader;
-import io.froe.protocol.RangeWork;
 import io.froe.rpc.server.http.Exchange;
 import io.froe.rpc.server.http.HttpFailure;
 import io.froe.runtime.memory.MemoryUse;
 import io.froe.server.api.admission.ParsedSize;
-import io.froe.storage.range.context.WorkTracker;
+import io.froe.server.scheduling.TrackedRequest;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -43,7 +42,7 @@ final class CollectorRequest {
   final Executor threads;
   final RequestMemory memory;
   final RequestBody body;
-  private volatile WorkTracker.@Nullable Attempt attempt;
+  private volatile @Nullable TrackedRequest attempt;
   private @Nullable MetricReader reader;
 
   CollectorRequest(Backend backend, Protocol protocol, Exchange exchange, Executor threads) {
@@ -63,7 +62,7 @@ final class CollectorRequest {
 
   /** A success clears the request's failures. */
   void endAttempt(boolean isSuccess) {
-    WorkTracker.Attempt tracked = attempt;
+    TrackedRequest tracked = attempt;
     if (tracked != null) {
       tracked.endAttempt(isSuccess);
     }
@@ -74,20 +73,21 @@ final class CollectorRequest {
     if (content.length() < COSTLY_BYTES || attempt != null) {
       return;
     }
-    RangeWork work =
-        WorkTracker.createWork(
-            RangeWork.Kind.REQUEST,
-            "protocol=%s hash=%s"
-                .formatted(
-                    protocol,
-                    Hashing.farmHashFingerprint64()
-                        .hashBytes(content.array(), 0, content.length())));
-    attempt = backend.workTracker().startMerge(work);
-    if (!backend.workTracker().admitMerge(work)) {
+    TrackedRequest tracked =
+        backend
+            .requestTracker()
+            .apply(
+                "protocol=%s hash=%s"
+                    .formatted(
+                        protocol,
+                        Hashing.farmHashFingerprint64()
+                            .hashBytes(content.array(), 0, content.length())));
+    attempt = tracked;
+    if (!tracked.admitRequest()) {
       throw new HttpFailure(
           HTTP_UNAVAILABLE,
           "the request with "
-              + work.getDetail()
+              + tracked.getDetail()
               + " is isolated, because successive servers died while it ran; see `froe admin release`");
     }
     backend.environment().reachProbe("ingest.request-tracked");

@@ -46,6 +46,7 @@ import io.froe.server.replication.ReplicationHost;
 import io.froe.server.replication.ReplicationService;
 import io.froe.server.rollup.HostedTargetRange;
 import io.froe.server.routing.RelayTree;
+import io.froe.server.scheduling.TrackedRequest;
 import io.froe.server.standby.StandbyHosting;
 import io.froe.storage.range.context.RangeContext;
 import io.froe.storage.range.context.WorkTracker;
@@ -96,7 +97,11 @@ public final class TableServer {
       MemoryPool memory,
       ClusterClock clock,
       Predicate<String> isTableSuspended,
-      WorkTracker workTracker) {}
+      WorkTracker workTracker) {
+    public TrackedRequest trackRequest(String detail) {
+      return new TrackedRequest(workTracker, detail);
+    }
+  }
 
   private record Incarnation(long id, LogWriter log) {}
 

@@ -10,11 +10,8 @@ import io.froe.coordinator.catalog.CatalogServer;
 import io.froe.coordinator.catalog.CatalogTable;
 import io.froe.coordinator.catalog.TableDecisions;
 import io.froe.coordinator.catalog.WorkFailures;
-import io.froe.coordinator.session.ServerSession;
-import io.froe.coordinator.session.SessionListener;
 import io.froe.coordinator.store.CatalogLog;
 import io.froe.protocol.CatalogRecord;
-import io.froe.protocol.Heartbeat;
 import io.froe.protocol.RangeDescriptor;
 import io.froe.protocol.RangeSelection;
 import io.froe.protocol.ReleaseReport;
@@ -39,7 +36,7 @@ import org.slf4j.LoggerFactory;
  * Records in the catalog which work was running when a server was fenced, and ends isolations.
  * Servers and assigners act on those records. Confined to the event loop.
  */
-public final class WorkIsolator implements CatalogListener, SessionListener {
+public final class WorkIsolator implements CatalogListener {
   private static final Logger logger = LoggerFactory.getLogger(WorkIsolator.class);
 
   /** More kills of one range's owners count, because a memory monitor may be reacting to it. */
@@ -134,10 +131,9 @@ public final class WorkIsolator implements CatalogListener, SessionListener {
     }
   }
 
-  @Override
-  public void onHeartbeat(ServerSession session, Heartbeat heartbeat) {
-    if (reportsByIncarnation.containsKey(session.getIncarnation())) {
-      heartbeatNanosByIncarnation.put(session.getIncarnation(), environment.getMonotonicNanos());
+  public void recordHeartbeat(long incarnation) {
+    if (reportsByIncarnation.containsKey(incarnation)) {
+      heartbeatNanosByIncarnation.put(incarnation, environment.getMonotonicNanos());
     }
   }
 
