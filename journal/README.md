@@ -261,6 +261,7 @@
 - [After a crash, change readers waited until the whole log was split](bugs/change-readers-wait-for-whole-log.md)
 - [A process kept a channel to every endpoint that it had ever called](bugs/channels-of-replaced-peers.md)
 - [Chaos reported deleted files as lacking replicas](bugs/chaos-counts-deleted-files.md)
+- [A test's damage to a checkpoint raced with the rollup's own write](bugs/checkpoint-test-races.md)
 - [After a cluster was replaced, an open client reported an existing table as missing](bugs/client-keeps-old-routes.md)
 - [A client that is partitioned from one server cannot use its ranges](bugs/client-partition-blocks-ranges.md)
 - [The correction of clocks that were behind deleted backups at once](bugs/clock-correction-deletes-backups.md)

@@ -22,3 +22,18 @@ taskset -c 26-31 bin/froe bench write --servers 2 --datanodes 4 --memory 2GB --r
 | Batches of 1,000, thousand writes/s | 112; 215; 202 | 155; 289; 302 |
 
 Not measured: the NameNode's peak rate of edits with its commit record, the fix for a killed client's write, which 83a06918 already has, change readers, rollups and `import`.
+
+## The fixes of recoveries
+
+`afe96a86` and `6659316d` ran alternately, three times each, on the same kind of VM. The commands for racks and writes ran at once, on 10 and 12 cores, and that for queries alone on 10. The host delayed the earlier commit's first run by 55 CPU s.
+
+| | `afe96a86` | `6659316d` |
+|---|---|---|
+| Heal of a rack with HA, s | 1.54; 1.20; 1.04 | 1.31; 1.04; 1.01 |
+| Single writes, CPU s per million | 463; 250; 197 | 267; 217; 202 |
+| Batches of 1,000, thousand writes/s | 394; 582; 641 | 549; 613; 622 |
+| A device's day, p50 ms | 1.97; 1.72; 1.83 | 1.97; 2.26; 1.70 |
+| Hourly mean of the fleet, p50 ms | 58; 59; 60 | **75; 75; 63** |
+| Top ten devices, p50 ms | 52; 51; 58 | **70; 70; 59** |
+
+Those two aggregates became up to a third slower, probably through [exact sums](../bugs/float-sum-cancels.md); we did not time that change alone. The other rows show no difference beyond the noise.

@@ -587,6 +587,8 @@ final class RollupTest {
                     .readRows(ReadRowsRequest.newBuilder().setTableName(progressTable).build())));
     Breakpoint checkpoint = simulation.addBreakpoint("rollup.before-checkpoint");
     cluster.runUntil(checkpoint::isReached);
+    // The task stops only after it has sent its checkpoint, which must not replace the damage.
+    simulation.runFor(Duration.ofMillis(100));
     MutateRowRequest.Builder damage =
         MutateRowRequest.newBuilder().setTableName(progressTable).setRowKey(row.getKey());
     damage
