@@ -34,6 +34,6 @@ Each was seen once, or only read.
 | `FileStoreWaitTest` | Its full disks have the 16 MB that `CatalogReserve` would free, because the simulation lacks that class |
 | `BatchOrderTest` | The retry of a large batch no longer checks the failures' cause, or that only a row's first one has expired |
 | `CursorMemoryTest` | A cursor holds one segment of an index. An independent reading confirmed the new bound |
-| `CatalogRestoreTest`, `BackupIT` | Expect `keeps_all_edits: false` without the mirror's last file. Two dropped checks were restored after a reading; nobody else read the change to `BackupIT` |
+| `CatalogRestoreTest`, `BackupIT` | Expect `keeps_all_edits: false` without the mirror's last file. Two dropped checks were restored after a reading. `BackupIT`'s lost-mirror case would still pass with further problems or spurious lost edits |
 | `SilentRackTest` | One case now isolates a whole rack, and expects two fences instead of none |
 | `ArchitectureTest` | Allows `BatchOperation` in the interceptors |
