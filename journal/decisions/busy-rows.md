@@ -40,3 +40,20 @@ One shared VM. Four cores ran two servers of 1.5 GB, three DataNodes and the cli
 Deferrals of the nearby writers fell from up to 8 for each row to 0.00. The target, 1.5 times the rate of 6caa28a3, is **missed**: the rates are about equal, and lower for day rows without the distant client. That is this change's bound, since 6caa28a3 has no admission to remove. Single additions wait for log syncs. Before the memtable became columnar, its insertions were 52% of a server's samples for day rows.
 
 The distant client's batches for day rows still took 220 ms, against 70 ms in 6caa28a3. About one entry of each was deferred. Both generators counted their timestamps from the same start, so they probably set the same cells.
+
+## The times of a lease
+
+| | |
+|---|---|
+| A lease lasts | 750 ms from its ping, which is less than HAProxy needs to leave a silent server; plus four round trips, and 100 ms for each megabyte of the call |
+| A ping starts | Every 100 ms while a change is open, also if earlier ones are unanswered. With a round trip of 5 ms or more, also every 250 ms for 5 minutes after the last change |
+| A write waits for a ping | Only if the last one ended more than about 375 ms ago, or half of the call's timeout. It then needs a timeout of over three round trips |
+| An administrative change waits for one | Always |
+
+The age of the last ping, less one round trip, counts as the request's time in transit, and makes its attempts expire earlier: by at most the connection's shortest round trip and a quarter of the timeout, up to 375 ms. Only that round trip can make a write's status earlier, by a quarter of the timeout at most. A proxy that ends HTTP/2 acknowledges pings itself, so a delay before it is not detected; `deploy/haproxy.cfg` passes TCP through.
+
+## Reservations
+
+Meanwhile the write has a reservation: conflicting writes that first arrive later are deferred too, also those of `froe-client`. A write that only waits for a reservation has none of its own, so a row recovers from abandoned writes. A reservation lasts three pings of its caller, plus 100 ms at the first deferral, and later twice the time since the last one, from 10 ms to 4 s.
+
+The arrival times are in one set-associative table of at most 8 MiB for each server. An eviction from it can cause one needless deferral; a write that returns under its reservation needs no lookup.

@@ -52,3 +52,13 @@ Blocks first had 64 KB on every heap. On a small one, such a block exceeded a re
 ## CPU
 
 Compression takes 0.8 to 0.9 µs of each write, the copy under the range's lock about 0.3 µs, and the flush 0.2 µs. Most of the rest is the DataNodes' and the NameNode's work for a second file in each flush. Compressing a block when it is full, and not in the flush, costs nothing more and keeps the tail small.
+
+## Expiry and merges
+
+| Condition | The owner commits |
+|---|---|
+| A file's last flush is older than the retention, by the [retention time](../../docs/internals/ranges.md#all-clocks-jump-ahead) | Its removal. The gap that it leaves replaces the older expiries of its keys |
+| A file was flushed without the cluster's time, and there is one now | A copy, whose retention starts then |
+| Over `change-stream.max-files` (16) files are under 128 MB | A merge of the consecutive ones whose total is the largest multiple of the largest one |
+
+A merged file spans at most a quarter of the retention, unless the range has twice as many files as it should. Changes stay on disk that much longer than the retention, and are readable until their file is removed. A removed file is deleted at once; a read that had it open starts its page again.

@@ -33,3 +33,7 @@ The simulation found each of these.
 ## Limits
 
 A reader sends one request for each idle range in each interval of its watermark: 1 s by default and for rollups, 2.5 s for Google's client, and 10 s for `froe changes`. One poll for all ranges of a server would remove the rest of that cost for tables of many thousands of ranges, and is not built.
+
+## Anchors
+
+A reader near the end of the log does not wait for that. Its position has an *anchor*: the epoch, the counter and the final commit time of an edit before it, from which all later times follow. If that edit is the last one that the replay found, the reader continues with the tail at once. Otherwise the owner fetches the last sixteenth of a `split.task-size` of the log. While its counters do not reach back to the anchor, it fetches four times as much, up to three times. It keeps those edits in the `prefetched-pages` budget. The anchor must be in the last epoch that has edits.

@@ -21,3 +21,16 @@ A DataNode reserves 266 MB or more for each open log file, which is why six loca
 
 ## Wrong guesses
 The first guess was collector pauses alone, and the remedy fewer seal threads, which would only have hidden the loop. My first test for the loop used a silent DataNode and failed for another reason: even an empty block token starts a SASL negotiation, before the sender thread exists. An empty token is now left out, which also saves that round trip.
+
+## Limits of one server's assignments
+
+One event assigns the logs of about 20,000 waiting ranges. Ranges without a standby stay unassigned while every server is at one of these limits. A *share* is the number of ranges divided by the number of previous servers that are not draining, and at least 250.
+
+| Limit for one server | At first | Growth for each 10 s of the wait |
+|---|---|---|
+| Ranges that do not serve yet | 4,000, refilled when 2,000 are free | 4,000 |
+| All its ranges | Two shares | Doubling |
+| All its ranges, if it arrived during the wait | One share | One share |
+| All its ranges, if the mean of the present servers exceeds 4,000 | That mean | 250 |
+
+A standby gets up to 20,000 ranges of one dead server at once.

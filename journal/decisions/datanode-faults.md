@@ -101,3 +101,17 @@ The timed sealing fallback is safe only if the writer's directory check cannot s
 The [independent check](../measurements/independent-check.md) of `24fb5e4` saw a log file closed with one of its three replicas. On a dropped one, the block file had 9,728 bytes, but the replica's `bytesOnDisk` was still 6,144. `initReplicaRecovery` refuses such a replica in `checkReplicaFiles`, although it holds every acknowledged byte, and the recovery continues without it. Most likely the receiver was interrupted between writing a packet and counting it, a window that a slow fsync widens; this is not reproduced yet. Two attempts to copy the remaining replica back then timed out, waiting for the handler thread of the failed recovery.
 
 Until HDFS has copied it, acknowledged writes are on one disk, which P1 does not allow. Two fixes are candidates. The hosted DataNode can reconcile the two lengths before a recovery. More generally, a writer can keep a failed file's records until that file has three replicas again, or flush their ranges.
+
+## The ranking of DataNodes
+
+1. Health. A ping returns the node's longest small fsync of the last 5 s, and a failed write counts as one minute. A node comes last if that exceeds `store.datanode-response-timeout` and four times its peers' median. One that the coordinator has evicted comes just before it.
+2. A second rack, so that the file survives the loss of one.
+3. For a log's [standby file](../../docs/internals/log.md#writing), other nodes than those of the current file, so that one failure does not break both. A segment has a spare replica, so for it this follows the racks.
+4. A [third rack](../../docs/internals/racks.md), and for a segment a fourth.
+5. Distance. Logs are read when their writer has failed, so they avoid its host and rack. Data files prefer them.
+
+A node can also fail after it was chosen. A log then [switches files](../../docs/internals/log.md#writing). While a write to a data file is slow, its DataNodes are pinged. The file fails if one is silent for 2 s, or has become unhealthy and holds a call for 3 s.
+
+## Freeing deleted blocks
+
+`bin/froe datanode` fsyncs a block file and its checksum file concurrently. A disk that is mounted with `discard` stalls while it frees a large file, so the DataNode frees deleted blocks in small steps, over about `datanode.deletion-period`. They wait in `froe-deleted` in each data directory, unless they exceed the free space.

@@ -23,3 +23,12 @@ The first version limited these records only by a share of the heap. With small 
 ## Gain
 
 With a full backlog all ranges accept writes after 1.03 to 1.11 s, and heal after 2.96 to 3.13 s. With `range.early-writes=false` the two times are equal (1.33 s in one run with a fifth of the backlog, where the default gave 0.66 and 1.00 s). The chaos test runs with the default, which is on.
+
+## Limits of early writes
+
+| resource | limit | how it is freed |
+|---|---|---|
+| memory, counted with a copy of the row key for each mutation | `range.early-write-memory-fraction` of the heap | From half of the limit, the largest range *spills*: it writes its memtable, with every tombstone, and its log records to two uncommitted files. The first flush commits the former. The unflushed changes of a [change stream](../../docs/internals/change-streams.md) stay in memory, compressed |
+| log records | a quarter of `log.max-files` files, and at least one | Not before the replay. If they keep a log file beyond `log.max-files`, they are appended to the log again |
+
+A spill advances no flushed sequence and releases no log file, so a crash discards it. It needs a finalized version.

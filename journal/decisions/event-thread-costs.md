@@ -37,3 +37,16 @@ One order depended on the single queue: `WorkIsolator` records a death before th
 `5ac15200` let pools of 16 threads or more hand a task to an idle thread through a `LinkedTransferQueue`, and kept 24 threads ready for seals. Its gain was not measured. An independent check stressed that class with idle timeouts of 0.2 ms: on JDK 17.0.15 a waiting thread spun on a whole core in 12 of 38 rounds on busy processors, and in none of 12,000 with the previous pool. So we removed it. A rack's seals again start about 200 threads.
 
 That stress also showed a race that both pools have: a task that is queued while the last idle thread expires waits until another thread is free. It has not been seen in a Froe process. A blocking queue that counts its waiters had neither fault in the stress, and is untried in the product.
+
+## Batches and queues
+
+All decisions run on one thread. A record is applied at once and synced with the others of its
+batch. After a fence, the steps of a recovery pass the queued events: the end of its batches, the
+results of their syncs, and the seal's results.
+
+Each server holds one stream. Heartbeats go up. Down goes at most one message for each batch: the
+server's changed assignments, and the routes that changed since its last message. After a change of routes, the next messages wait
+0.05 ms for each server beyond 16, so a rack's deaths share a few. After a reconnect
+or a takeover a server gets only the ranges and the routes that it missed, and the epochs of its other ranges.
+
+Callers cannot fill the thread's queue. All verdict calls share one query, at most every 50 ms. Status queries enter the queue one at a time, and 1,000 can wait. A status query, a health report or a request for routes or an incarnation is skipped if its call has ended.

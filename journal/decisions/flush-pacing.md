@@ -36,3 +36,12 @@ The cause is the VM. On an idle one, a Python process touched 10 GB and exited. 
 After those 20 s the paced runs had 0.8 to 2.2 times the steady p99 in one run. The other had 6.3 and 3.6 times in two windows, and then 1.5 to 3.4 times. The target is still missed.
 
 A first run at 60% of the peak is not in the table. Three survivors of four, one of which lost 10 to 20% of its CPU time to its host, could not carry that load together with the flushes at the log's limit: the p99 stayed at 0.25 to 2.4 s.
+
+## The first flush after a replay
+
+Two seconds after its last replay, a server starts to flush one recovered range at a time, with many small
+syncs, so that log syncs on the same disks do not wait. The rate starts at a fifth of
+`flush.recovered-bytes-per-second`, and rises to all of it while log syncs take at most a quarter and
+1 ms longer than before the recovery. The limit ends when memory or log space is
+short, or when a move or an operator needs the flush. Until then the sealed log stays, and a second
+crash replays it cold. The ranges that lost their standby follow.

@@ -99,3 +99,9 @@ short-circuit reads were not run.
 - A new standby NameNode exits if the download of its first image fails. By reading, its next start repeats the download.
 
 A lost close, pipeline recovery during an upgrade and the thread limit of `ReplicaPeers` were on this list until [the replica fence](replica-fence.md).
+
+## Timeouts of NameNode calls
+
+NameNode calls are retried through restarts and failovers, and execute at most once. So that each call
+does not wait out its own timeout, all calls to a silent NameNode move to the other together: after 1 s
+if its host is silent, and else after 3 s. For [background calls and opens of data files](../../docs/internals/file-store.md#the-namenodes-load), that timeout is twice the duration of the last such call, from 3 to 24 s.

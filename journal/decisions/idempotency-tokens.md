@@ -39,3 +39,13 @@ With 60,000 writes a second through `IdempotencyTokenInterceptor`, two servers o
 - The first plan forgot that full memory had also bounded the tokens in a log and in data files. Replays, loads and compactions now evict too, but keep the last 10 s of the previous owner.
 - The same load then ran for 150 s at its full rate once the JIT compiler had finished, with 53 to 83 MB of tokens, and all writes were read back. That is one run on four cores.
 - The cost: under eviction, a client whose clock is behind by more than the retention gets `FAILED_PRECONDITION`.
+
+## Answers near the limits
+
+| situation | answer |
+|---|---|
+| the creation time is more than `token.window` (15 minutes) from the server's clock | `FAILED_PRECONDITION`, or `UNAVAILABLE` while [the cluster's time](../../docs/internals/ranges.md#time) does not confirm that clock; an earlier call with that token may have been applied |
+| the request is below its client's watermark | the same; the client no longer waits for it |
+| tokens use over half of `token.memory-fraction` | Busy ranges evict the older half of their API tokens that have a start time, but none of the last 10 s. A write whose start time is among theirs then gets `FAILED_PRECONDITION`, also a new one from a client whose clock is behind or has stepped back |
+| tokens exceed `token.memory-fraction` of the heap; for API tokens, three quarters of it | The write waits, and gets `UNAVAILABLE` at its deadline, unless the token lets the range forget others, or the range is within its equal share of an eighth of that memory |
+| clients use over half of their memory | The server forgets those that have been idle for 20 s, or for as little as 5 s above 85%, and refuses older tokens of Froe's clients as expired. A write with an unanswered attempt then ends with `UNKNOWN` |

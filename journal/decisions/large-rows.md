@@ -32,3 +32,15 @@ The p99 of small reads in ms, one run each of `bench read --large-row-mb 100 --s
 - The slow scans take ten responses a second, and responses were four times as large before, so the old code also moved three times the bytes.
 - With a separate reader, the old code's p99 beside the large row was no worse than the new code's on the loaded machine. The gain there is bounded memory, which `LargeRowTest` checks.
 - At 157 MB/s the row exceeded the whole budget, so its reads took turns, and each waited for gRPC's buffer to fall to 32 KB. That threshold is now 256 KB.
+
+## Pages and slow clients
+
+A scan is a sequence of pages of `api.page-size`, and the owner keeps no state between them. A page holds serialized `ReadRowsResponse` messages, which a forwarding server passes on unparsed. Froe's client sends each request as a message on a long-lived stream, and opens up to `client.read-connections` connections to a server as load grows. A forward scan without a row limit requests two pages of a range at once; it guesses their boundaries from the keys of the last full page.
+
+| case | what protects other requests |
+|---|---|
+| a page over 1 MB | It travels in a call and on a connection of its own, in messages under 1 MB, as fast as the client accepts them. Values over 32 KB are not copied into the page |
+| a row over 8 MB | Two threads on each server read such rows, and 16 reads may wait; further ones are retried. Each waits up to 1 s while unsent rows exceed `api.scan-memory-fraction` |
+| a client that is slow or stops | It holds a few pages, and no thread or file. Above `api.scan-memory-fraction`, the call that has stalled longest ends with UNAVAILABLE, and its client resumes it |
+
+A client that holds rows of 100 MB delays its own other requests, through its collector's pauses. [The journal](../measurements/figures-development.md#reads-beside-a-large-row-or-slow-scans) has the measurements.

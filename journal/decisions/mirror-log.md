@@ -38,3 +38,13 @@ Two more open segments, about three NameNode calls a second, and 6 s for each re
 ## Result
 
 In the simulation, with every NameNode call for the catalog and the mirror delayed by up to 2 s and the mirror stalled, a crashed server's range acknowledges a write within 0.5 s, also just after a takeover (`CatalogRestoreTest.healsWithoutANameNodeCallForTheMirror`).
+
+## Takeovers, restores and growth
+
+| Concern | Mechanism |
+|---|---|
+| A restore begins meanwhile | A sync counts for 5 s after a check of the catalog's directory, which repeats every second. A restore waits that time out |
+| A takeover | Each coordinator keeps its last 20,000 records, up to 4 MB. The new log continues from the mirror's last file |
+| The records are no longer in memory | The message waits for the mirror. If that stalls, the log gets the whole state |
+| The log loses its end | A directory `end-INDEX`, created in the background, makes a restore report that |
+| Growth | Closed files and earlier logs are deleted when the mirror has caught up, or after a state |

@@ -87,3 +87,20 @@ It costs one local fsync for each batch and no throughput, and runs on no handle
 - Periodic calls still take about 0.4 cores. One call could check many markers.
 - A range's flush is one file, and `complete` is sent about twice for it.
 - The removal of a dead node holds the write lock for all its blocks. With 500 blocks on each of 11 nodes, the slowest call took 153 ms; real nodes have tens of thousands.
+
+## The three queues
+
+| Operation | Successive calls that wait for an edit |
+|---|---|
+| A data file, or another file that is closed without an earlier sync | `create`, `addBlock`, and `complete`, which HDFS repeats until a DataNode has reported the block |
+| A rename | One |
+
+Every flush thread of the cluster can have a call queued, which makes thousands. So clients mark the calls that no recovery waits for: those of data files, the DataNodes' checks of segment markers, and the refresh of a list of DataNodes. The NameNode keeps them in a queue of their own, and serves 15 other calls for each of them. Calls of an earlier release are unmarked.
+
+After a restart of the cluster, the servers open hundreds of thousands of data files. So a process locates the blocks of up to 100 of them in one call, which has another mark and a third queue. Of 48 turns, unmarked calls get 45, opens 1 and background calls 2, and an empty queue passes its turn to the next. Thus logs and the catalog wait behind no opens, and a read's open waits behind no flushes.
+
+Keep `dfs.namenode.handler.count` at its default of 10. No handler waits for an edit's sync, and further handlers only queue for the namespace lock, where no call can pass them.
+
+A process keeps its list of DataNodes for 10 s, or for 1 s while one is out of service. Its threads share one refresh, and use the expired list if that takes longer than `store.datanode-response-timeout`. The NameNode builds one list a second for all such refreshes.
+
+[Measurements](namenode-load.md) with the calls of 400 servers: under 3,200 concurrent flushes, a listing takes 32 ms, and a NameNode on one core closes 2,500 files a second.

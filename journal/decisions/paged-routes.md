@@ -58,3 +58,15 @@ The fourth runs had no rack loss, and only their cold starts finished. The other
 
 - **Incremental snapshots.** A snapshot of a million ranges with two files each is 76 MB. The event thread only copies references, and the log grows to an eighth of the snapshot before the next. A takeover still writes one to the catalog and one to the mirror, and new assignments wait for the latter.
 - **The NameNode's idle calls** are still periodic. `deploy` lengthens their intervals from 800 hosts on, which delays the detection of a stale DataNode from 2 s to at most 10 s.
+
+## How routes travel
+
+| What | How it travels |
+|---|---|
+| Tables, servers, and up to four pages of routes | In each update. A page has `catalog.route-page-size` routes, with the keys' prefixes compressed |
+| The routes of larger tables | A receiver holds a *gap* for them. `froe-client` loads a page from a server when a request needs it. A server loads those first, and then all others |
+| Pages for servers | Along a tree: the two newest servers ask the coordinator, and each server serves eight others. After a failure, it asks the next ancestor, the coordinator, and then any server. The coordinator answers one such request at a time |
+| More than 64 changes of owners | As range id, owner and epoch, without keys |
+| A page that is older than its receiver | The receiver applies its last 1 MB of updates to it, or asks again |
+
+A client of an earlier release gets whole routes from any server that has loaded all pages. Before finalization, so does every server and client.

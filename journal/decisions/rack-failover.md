@@ -74,3 +74,14 @@ Six servers, and one or two adjacent DataNodes with 60 ms of disk delay that the
 | The same, with new partners every six rounds | | The same 14 results |
 
 Five bad rounds are the minimum, so the triples delay nothing on segments. In each miss on HDFS files, every log had a slow node in its pipeline. That looks like equal slowness, so no probe starts. `ProbePlanner` is unchanged.
+
+## Replacing standby segments
+
+Before a writer leaves a segment with a slow sync, or with a lagging or lost replica, it syncs the standby segment once. It
+stays until that succeeds, and orders a replacement after 100 ms. Otherwise it could move to the segment that the rack has broken.
+
+With 20 racks, a lost one takes a replica from two fifths of all logs, and each then needs a new standby segment. A log whose current segment
+tolerates the loss of any rack orders it after a random 3 to 10 s, which leaves the NameNode to the recoveries. It orders it at once if the
+current segment loses a replica, has an overdue sync or is full.
+
+The catalog's five replicas double two of three racks. The one that both segments double is the coordinator's own.

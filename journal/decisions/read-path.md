@@ -124,3 +124,36 @@ The three rounds in `docs/performance.md` ran on a VM whose memory had not been 
 | YCSB D: read latest | 198,000 | 86,900 | 2.3 | 12 / 32 | 55 / 184 | 2.0, 1.9 |
 | YCSB E: short scans | 38,700 | 24,800 | 1.6 | 48 / 114 | 408 / 675 | 1.9, 1.8 |
 | YCSB F: read, then write | 88,200 | 44,100 | 2.0 | 16 / 46 | 124 / 399 | 1.6, 1.5 |
+
+## The faster paths
+
+A file's row gaps are its 100 or more widest key intervals without a row, and stay in memory. With keys such as `device#time` they lie between devices, so a row or a device's newest sample is read from one file. A filter and its index partition come in one disk read, and filters are skipped while most of them match.
+
+A read whose blocks are cached runs on the network thread. One that needs I/O, more than about 2,000 steps of cursors and filters, a row over 1 MB or more than 256 KB of rows moves to a pool. Scans stop filling the cache after 32 consecutive blocks of a file, and read ahead up to `sstable.read-ahead`. Compactions bypass the cache.
+
+A read of four or more sources first decodes only the row keys of a [series block](../../docs/internals/formats/series.md), and its entries once it reaches one of those rows. Such a block is cached undecoded too, in about a fortieth of the space. A range that was read since its last flush or compaction loads the index of the next one's file before reads see that file.
+
+A dense series block whose rows are single edits is decoded and cached as columns, in about a fifth of the memory of its entries. A [chunked block](../../docs/internals/formats/series.md#chunked-blocks) is cached encoded, and a read decodes only the chunks that it reaches.
+
+A read whose filter only selects by family, literal qualifiers, column range, time range or cells per column copies cells straight from their blocks into the response. Other filters build an object for each cell.
+
+### Batches of puts
+
+Flushes, compactions and those copying reads move consecutive small puts of one row and family as arrays (`PutBatch`). A batch resolves nothing. It accepts only cells that are visible by their own fields, and ends before any other entry: a delete, an aggregate, a second write of a timestamp, an expired cell, or an entry over 1 KB. The ordinary resolver takes that one. After a batch of under four cells, the next attempts are spaced exponentially.
+
+### Bulk work
+
+A pooled read, a flush or a compaction beyond 2,000 steps, and a pooled write beyond 32 KB, offers its processor to other threads about every 0.1 ms. It waits at most four times as long as it runs, so a saturated host cannot starve it. [Performance](../../docs/performance.md#requests-beside-bulk-work) has the effect.
+
+### Scans of runs
+
+A query reads *runs*: the timestamps and values of one row and column, as arrays. It returns exactly the cells of an ordinary scan.
+
+- Files of version 3 decode only the selected columns, and build no entries. Other sources are copied into runs.
+- The merge divides a run only where another source has a cell within it. It compares keys once for each run, and decodes sequences only if two sources have different values for one timestamp.
+- Max-age and max-versions rules shorten a run.
+- Rows with one sample each come as a *batch*: consecutive rows of one series block, or packed rows of a memtable, up to the next row of another source. Keys are formatted only to find its bounds.
+- A caller can let the scan omit the cells below a time, up to a key. Files then skip blocks by the time bounds in their indexes. Queries use this for the newest sample of each device, and for conditions on later key fields.
+- At a delete, an aggregate, a large value, a dropped row range, or a cell that an earlier GC rule may have removed, the ordinary resolver reads the rest of that one row.
+
+A compaction of a range's oldest files gives their puts one sequence, unless the table ever had a max-versions rule. Every other entry of the range is later than all of them, so no result changes, and the sequences take no space.

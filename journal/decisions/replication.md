@@ -86,3 +86,18 @@ One site alone on the same cores paused for 0.83 and 0.33 s. In virtual time, si
 - Followers first polled for the memory of their pages. With a budget of a few pages, some starved for 25 s, so requests now queue.
 - The drop of a family first applied on arrival, because the final rows are the same. A lagging replica then showed a row that the primary never had.
 - The first model delivered each site's descriptors in order, and so found no fault in a primary that resumes on an outdated one.
+
+## When a rejoin copies all rows
+
+Both steps are idempotent, so only their end is recorded. All rows are copied again, after step 1, in these cases:
+
+- The new primary lacks a change of families or GC rules, or has accepted a loss.
+- The new primary has replaced a rule with a max-age, by which the former one may have discarded cells.
+- A generation was skipped.
+- Either stream has a gap. Only the keys of that follower are then copied.
+
+The descriptor that demotes a primary may be outdated, so a later one can restart the rejoin for a loss or a max-age. The rejoin ends only with a descriptor that the new primary returned after all rows were complete.
+
+A follower looks for a gap in its own stream before step 3. With one, it records the gap, reads the new primary's rows, and saves each own cell that they lack, under the cell's fingerprint. It does the same if the new primary has accepted a loss, because that site's progress may be ahead of its rows. Until the table is `STREAMING`, its changes do not expire, and it keeps the families that the new primary lacks, as `NAME#ID` if their name is taken.
+
+A primary that accepts a loss while it is `DRAINING` takes these steps also after a planned switch, and so finds that gap.

@@ -52,3 +52,9 @@ The two changes were not measured apart; the exact start can gain at most 1 s. K
 | 15% more CPU | Missed. In three rounds, a write took 132, 78 and 63 µs on a plain table; 105, 77 and 69 with a change stream; and 103, 92 and 85 with a rollup. The first round is not warm. The rollup adds 16 µs to the stream in both others, for ten values: it decodes each change for its marks, and reads each value again, from memory at this interval of 30 s. With a plain write of 63 µs, the goal allows 9 µs for both, of which the stream took 6. Marks from the write path, without change files, would remove the stream and the decoding; that was not built. The attempts were the query on primitive arrays, one mark for all punctual writes, and one poll a second |
 | Current after 10 s | 4 s are the grace. The rest is one scan of the interval, at about 4.5 million values a second in one shard under the conditions above, and 4 to 9 million in four on three cores. So the goal holds up to about 25 million values for each shard that has a core. Beyond that it needs a chain, whose delay is 7 s and the scan of the fine summaries |
 | A year in 10 ms | Met for one family of one metric, 8,760 cells, in 5.4 ms. The time is about 0.5 µs for each cell, with the client's building of rows, so all six families take 24.7 ms. One cell for all six values would meet it, but SQL and Google's clients could then not select or decode them as plain numbers; that was not built |
+
+## Marks and chunks
+
+The source's owner reduces each page of changes to distinct marks. A change that is committed before its interval has been over for 2 s, or 5 s in a rollup, gives one mark for all keys of the page, so punctual writes cause almost no traffic.
+
+A *chunk* is the query's pages up to 4 MB of groups or one second, and then up to the end of a prefix. The query runs on primitive arrays; if it fails at a value of another length or at an overflow, or meets a summary with a wide sum, the chunk is repeated with a form that guards each value. The shard merges the pages, deletes the stored summaries that the result lacks, and writes the result. If a chunk needs over half of the `queries` budget, or a row exceeds its owner's `large-rows`, the shard divides the span of time. If one interval is still too large, it reads that repeatedly, and each time keeps the next rows of summaries that fit a quarter of the budget. One shard of a server at a time may use over an eighth of it, and the others queue. Marks are charged to `queries` too, and the reader pauses at a 64th of it.

@@ -34,3 +34,15 @@ A ReadRows of all cells of long rows takes twice as long, because it builds each
 - One sample dated far ahead sends its row's later samples to the tree until the next flush. So does a backfill in descending time.
 - A row with exactly two edits of ten values takes about 1 KB more than its values, which is more than its entries did.
 - Standby runs and replays still expand every later edit.
+
+## Packed entries and samples
+
+An edit of several puts, with at most 16 KB of entries, is stored as one **packed entry** if it is the first edit of its row in a memtable or a standby run. That entry holds the row key once and the mutations as the log has them. A cursor unpacks it and merges its cells with the row's other entries, so no read or data file sees it.
+
+A later edit of that row is a **sample** if it only puts up to 1,024 values, of 32 bytes or less on average, all at one timestamp. A copy of its key for each value, which a replay makes, may take four times the edit. The memtable appends it to a *segment*: an array of its row, without keys.
+
+| sample | storage |
+|---|---|
+| late | A copy of its segment replaces the original. Each appended cell pays for 32 copied ones |
+| repeated, too often late, or behind one that is dated far ahead | The next of three sets of segments, which reads merge; after the last, entries |
+| with new columns | Segments, up to 2,048 columns, if the row repeats its columns, or if the sample has 16 cells and rows share their qualifiers. Otherwise entries |

@@ -41,3 +41,14 @@ The first version compared only the notes. Seed 54027626 truncated one replica b
 ## Removed
 
 `WriterState` and the wait that let a live writer notice the rename first; the coordinator's port check of its predecessor; whole-file copies inside a seal, with their permits; the writer's lease recovery of failed files.
+
+## The identities of a DataNode
+
+That response would be wrong if the replica still existed elsewhere, so a node tracks its identities:
+
+| The node | Responds | Evidence |
+|---|---|---|
+| Has a failed volume | That a segment's replica is unreadable. Neither a seal nor `accept-loss` counts it as lost | HDFS's check of the disk, or a `current/VERSION` that disappears |
+| Has moved to this address with the disks of another | Not that a replica is lost | `froe-addresses-1` lists the disks' addresses. The disk counter's attribute `user.moved-1` keeps a move known through a rollback |
+| Was rolled back | For its own former identities | `froe-former-identities-1`. It adds one only at the address, and with the path, host and device, that the disk last published (`user.address-1`, `user.fingerprint-1`), because elsewhere it may be a clone |
+| Was restored from one image several times | For the identities of those restores too | `user.successor-1` links their counters, and `user.identity-1` has each one's last address |

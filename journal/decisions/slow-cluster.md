@@ -40,3 +40,13 @@ Three measurements keep real faults visible on a busy host: the servers' share o
 - With three racks, a lost rack breaks one of a log's two segments. If the periodic check of the other then takes over 600 ms, the writer discards it although it has a quorum, and waits for a new one: 5.6 s in one run with 500 ms a call on four saturated cores. It should keep that file until its replacement exists.
 - A log that was created while few DataNodes ran keeps segments without a spare replica for 30 s or more.
 - A host whose hypervisor delays it while it has idle time is still replaced, like any gray host.
+
+## The adaptive timeouts of a log
+
+A switch is useless when all DataNodes are slow, so the slow-sync timeout adapts. It doubles while switches do not help, and resets when one does, or after ten timeouts without a slow sync. While all syncs of the last four files were slow, it is at least four times the fastest of them. Twice the timeout applies to a new file's header, where it stays doubled until a header sync is fast.
+
+If no replica of a segment has flushed a sync, the cause is likely the writer's host or all disks. For up to 4 s of that, the writer abandons no header, replaces no standby segment that is stalled too, and moves to none with fewer replicas.
+
+The header's timeout counts only the DataNodes' time, because another file would repeat every NameNode call. A segment's [publication](../../docs/internals/log-service.md#creating-a-segment) counts only after 2 s, or if it has no responsive quorum, or a node of its marker is unresponsive. Before the writer abandons a file it makes one NameNode call, and uses the file if it has caught up by then. An HDFS file, whose first sync includes three such calls, gets three times that call's duration more, and a publication four times. An abandoned segment is not published.
+
+After several new files have failed, the next avoids the fewest DataNodes that explain all those failures, even if it needs an evicted one instead.

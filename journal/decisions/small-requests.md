@@ -71,3 +71,17 @@ A write cannot be acknowledged before the next sync starts, so reading it earlie
 **Large values.** [Mixed sizes](mixed-sizes.md#values-of-8-bytes-to-1-mb) has the profile.
 
 **Collector pauses** were not changed. They took 19 to 83 ms with large values on these cores.
+
+## The pacing of syncs
+
+| Situation | The next sync starts |
+|---|---|
+| The log is idle, or has one caller | At once |
+| A quarter of the recent syncs had concurrent callers | `log.busy-sync-interval` after the last start; sooner with a smaller share |
+| All callers wait for the log: none of the last 32 arrived in the last quarter of an interval | At once, for the next second |
+| A sync is in flight | No sooner than 1 ms, and half a typical sync, after its start |
+
+`froe-client` and forwarding servers send small writes on a connection that starts with the byte `0xF5`, before TLS or
+HTTP/2. One thread of the server reads all such connections. While the whole interval applies, it polls them only just
+before each sync, which delays no acknowledgment. One interval in 32 is polled continuously, to sample the arrivals.
+A client whose request has queued 5 ms for that thread is told so, and uses an ordinary connection for 500 ms.

@@ -132,3 +132,24 @@ The earlier figures, of `c8b9f32` (warm) and `b723fb2` (cold):
 - **Pieces over gRPC.** Only the simulation used them. It now runs the bulk streams' callers over its own network, because gRPC had cost healthy ranges far more in [the earlier comparison](heal-time.md).
 
 The warm-ups were [measured later](warm-ups.md). The second crash above shows what cold code still costs: its ranges opened 4 to 31 ms after their assignment, against 100 to 360 ms after a first crash.
+
+## Spools and runs
+
+The standby appends updates to a spool file. After `standby.sort-size` of one owner, a low-priority
+thread turns the spool into one run for each range: an SSTable with every entry and token. A
+recovery must decode the open spool, so a stream with fewer than 40 ranges, and fewer than 64 runs in
+each, is sorted sooner in proportion, from a quarter of that size. A run is
+dropped when the base passes it, which a flush causes. Runs fill files of about `sstable.sync-size`,
+and each file is written back after 25 s, so edits that are flushed sooner never reach the standby's disk.
+
+A standby keeps its ranges' data files open, so that its first reads need no NameNode. It does so
+until the assignment, or for 30 s after the owner's death. For 10 s after the fence, its reads try the
+replicas in the owner's rack last, because they may be silent.
+
+## The steps of a replay
+
+A replay takes the standby's runs as they are, and reads their tokens and filters. Of a run that is
+partly flushed, it copies the rest, and it copies a range's runs after the first 256. It keeps only the tokens of the last `token.window`. It decodes the spools and the pieces, drops counters that it already has, and sorts
+pointers to the entries in segments of at most a million. An owner fetches each output once for all
+its ranges, in random order, and compressed from another host. With more than 16 watches of the
+outputs, the coordinator answers them in rounds, at about 5,000 a second, and at once when a split ends.

@@ -1,6 +1,6 @@
 # A sustained load of 45 minutes
 
-[Scaling](../../docs/scaling.md#sustained-load-measured) has the command and the summary. The VM's load average was 120 to 280 on 32 cores. No sample had a wrong clock, and no query used SQL. The run led to no change of the product.
+[Scaling](figures-scale-development.md#sustained-load-measured) has the command and the summary. The VM's load average was 120 to 280 on 32 cores. No sample had a wrong clock, and no query used SQL. The run led to no change of the product.
 
 ## What bounds the goal of one core
 
