@@ -16,7 +16,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 
-/** {@code froe settings}: prints the reference that {@code docs/configuration.md} holds. */
+/** {@code froe settings}: prints {@code docs/configuration.md}, and the advanced settings. */
 @Command(
     name = "settings",
     description = "Print every setting with its default, as Markdown.",
@@ -26,7 +26,8 @@ public final class SettingsCommand implements Runnable {
       """
       # Configuration
 
-      `bin/froe settings` prints this page from the declarations in the code.
+      `bin/froe settings` prints this page, followed by the advanced settings with their defaults.
+      To look one up: `bin/froe settings | grep api.page-size`.
 
       A process reads its settings from the file after `--config`: one `key=value` a line, in the
       syntax of Java properties. `cluster up` and `deploy` take `--set key=value` for all nodes,
@@ -61,8 +62,13 @@ public final class SettingsCommand implements Runnable {
                   + " store.kerberos-keytab",
           "Storage and recovery",
               "log.file-size log.max-files flush.size compaction.threads range.split-size"
-                  + " balancer.enabled lock.session-timeout datanode.trust-unverified-replicas",
-          "Clients", "client.timeout client.buffer-size token.window");
+                  + " balancer.enabled lock.session-timeout datanode.trust-unverified-replicas"
+                  + " datanode.synced-length-directory",
+          "Clients", "client.timeout client.attempt-timeout client.buffer-size token.window",
+          "Limits and retention",
+              "token.memory-fraction query.memory-fraction backup.max-entries"
+                  + " gc.deleted-table-retention log.directory-check-validity"
+                  + " datanode.verification-period datanode.verification-rate");
 
   @Override
   public void run() {

@@ -10,10 +10,12 @@ import org.junit.jupiter.api.Test;
 class SettingsCommandTest {
   @Test
   void configurationPageIsCurrent() {
+    String reference = SettingsCommand.formatReference();
     assertThat(Path.of("../docs/configuration.md"))
-        .as("update it with: bin/froe settings > docs/configuration.md")
+        .as(
+            "update it with: bin/froe settings | sed -z 's/.## Advanced.*//' > docs/configuration.md")
         .content()
-        .isEqualTo(SettingsCommand.formatReference());
+        .isEqualTo(reference.substring(0, reference.indexOf("\n## Advanced")));
   }
 
   @Test
