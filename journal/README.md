@@ -146,6 +146,7 @@
 | [Fuzzing](decisions/parser-fuzzing.md) | Mutations under valid checksums, with a bound on allocation |
 | [Independent check](measurements/independent-check.md) | A separate recorder and checker; it found losses under wrong clocks and in a seal |
 | [Review of changed tests](measurements/review-of-changed-tests.md) | Which of the tests that were changed after a failure hid a defect |
+| [Review of the promises](measurements/review-of-promises.md) | The state of each weakened promise and contradiction |
 | [Checks of the fixes](measurements/checks-of-fixes.md) | What held in replication, rollups, collectors and the core, and the remaining leads |
 | [The cost of fixes](measurements/cost-of-fixes.md) | The fixes for lost writes and wrong answers slowed no benchmark beyond its noise |
 | [Check of SSTable 4](measurements/check-of-sstable-4.md) | Property tests, fuzzing and files of earlier builds; no wrong answer |
