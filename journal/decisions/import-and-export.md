@@ -94,3 +94,31 @@ With `--timestamp-column`, 45 of 68 variants of a CSV file and 33 of 47 of a JSO
 same cells. 14 were refused with their cause, among them `02/04/2025` and a spreadsheet's serial dates;
 one of those, a line of units with only dashes, is now skipped. The rest differed as their content did,
 except that reordered columns still select another default key, which the summary names.
+
+## The rules in detail
+
+### Times
+
+`24:00` is the start of the next day; as in Java, the pattern letter `k` reads it as the start of the same day. `08:00-09:00` or `22:00-06:00` may be an interval, so it is an error unless `--time-zone` has that offset, or a pattern ends in `XXX`. A local time that a clock change skips is an error. A zone name such as `BST` or `CET` needs its region in `--time-zone`, and must be that region's name at that time.
+
+### The repeated hour
+
+At the end of daylight saving time, the order of the lines decides which occurrence a local time means: `02:00 02:30 02:00 02:30` are four successive samples. That needs lines that are chronological, or the reverse, within two days of the change, and that show it as one step back. That step must not imply a gap of over half an hour and twice the mean interval, as a late sample does. It suffices if this holds for each row key, for each row key and set of columns, or for the whole file.
+
+Any other repeated time is an error, such as a single `02:30`, or those of a file that is sorted by local time. Write the offset on those lines, or pass `--repeated-time earlier` or `later`, which applies to every repeated time. Up to a million row keys may have such times, less in proportion if the file has several changes or sets of columns.
+
+### CSV
+
+| Topic | Rule | Option |
+|---|---|---|
+| Delimiter | The one of `,`, `;`, tab and `\|` with the earliest header that fits the records below it. An error if another is plausible too | `--delimiter` |
+| Header | The first line with two values, or with an unnamed key column. Titles and `#` comments above it are skipped, within the first 1,000 lines. A comment is the header if it has the fields of the rows that follow it | `--header-line N`, `--skip-lines N` |
+| No header | An error if the first line looks like a row: it has a number, a date, or a value that recurs in its column | `--columns NAME,NAME,...`, which with `--header-line` replaces that line's names |
+| Units | Lines such as `TS,m/s` or `,Avg` below the header are skipped, unless they have text in a column named `key`. Other text above a column of numbers is an error if it could be units or the real header | `--data-line N` |
+| Footer | Lines after the last row are skipped if they are invalid as rows, and are sentences, comments, rules, or start with a label such as `Total` or `Exported:`. A line with a time in a timestamp column and a value is never skipped. A last line that is valid both ways, such as `Total,42` under two columns, is an error. So is one that may be a damaged row, such as `Max,30` under three columns, unless an empty line separates it. Below row keys that are all times, each line whose key is other text is an error. `--footer-lines 0` imports them | `--footer-lines N` skips exactly the last N lines |
+| Joined files | A second header, in any order or letter case, is an error. So is a line that starts with a byte order mark or a null byte | |
+| Quotes | A quoted field may span lines, and has each of its quotes twice | `--backslash-escapes` for `\"` |
+| Row key | The column `key`, or an unnamed first column, or the first column that names no family | `--key-column` |
+| Family | The part of a name before a colon, or the table's only family. With `--family`, a name that starts with no family of the table is a qualifier as a whole. As for `cbt import`, a line of families may precede the header | `--family` |
+| Spaces | Part of a field, unless the header has one after every delimiter. A row key that starts or ends with one is an error | `--spaces keep\|strip` |
+| Empty fields | They write no cell, and empty lines are skipped | |

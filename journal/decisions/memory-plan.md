@@ -80,3 +80,88 @@ Each run had three servers of 1 GB, HDFS and `froe stress --clients 6` on one sa
 The one verdict that was read was `process-hung`: no answer to pings for 2.7 s. The guess was full collections, and it was wrong, as ZGC shows.
 
 Thread dumps of another run with seed 4, which had pings of 576 ms but no fence, show the network threads busy for seconds on end. They build pages for streamed point reads (`SharedStreamHandler.onNext` to `ChunkWriter.growBuffer`), parse forwarded pages, and write them out. `RequestScheduler` bounds each first attempt, but not their sum: one socket read can hold thousands of small requests for large rows, and pings share those threads. The likely fix is a budget of bytes for each network thread and interval, beyond which first attempts go to the pool. It changes the point read path, so it needs a benchmark. [Costly requests](costly-requests.md) has what was built.
+
+## The plan in detail
+
+### Requests
+
+- On a table with a change stream, `maxEditBytes` is a sixth lower on heaps up to 4 GB. Its [unflushed changes](../../docs/internals/change-streams.md#where-changes-are) count as `memtables`.
+- Below 2 GB, four times the serialized size counts against `maxParsedBytes`.
+- A read needs the selected cells, about 170 bytes for each, and its largest value once more. Values up to 32 KiB can count twice.
+- It also needs 112 bytes for each uncompacted time-range delete of one column (208 under a max-versions rule), and, with keys of over about 200 bytes, index blocks of up to 330 KB for each file (2.6 MB if it was written before finalization). [Compactions](../../docs/internals/ranges.md#compaction-and-retention) count the same.
+- A ReadModifyWriteRow counts its cells twice, because its reply is stored with them.
+
+### Budgets
+
+`flush.reserved-memory` (128 MB, and at most half) is for classes, connections and open files. A sixteenth of it, 1 to 8 MB, holds what a lagging log replica has not received. The rest is the planned heap. Of that, 15% is slack for the collector, and 85% is a pool that the budgets share. Each has a guarantee, and borrows from the pool up to its maximum.
+
+| Budget | Guarantee | Maximum | Setting of the maximum | At its limit |
+|---|---|---|---|---|
+| block cache | 0 | 15% | `sstable.cache-fraction` | It shrinks to what the others leave. |
+| `file-indexes`: root indexes, row gaps, and the indexes of files that are being written | 0 | 9% | | Further files keep their root index in the block cache, and use no gaps. Those of standbys stop at nine tenths |
+| `open-files`: 6 KB for each beyond 4,096 | 0 | None | | The other budgets shrink |
+| `routes`, beyond 1 MB | 0 | Set by the coordinator | `catalog.max-routing-size` | Splits are refused |
+| `memtables` | 5% | 65% | `flush.throttle-memory-fraction` | Writes wait. Flushes start at 55/65 of the current limit (`flush.memory-fraction`) |
+| `replays` | 3.5% | 60% | `split.replay-memory-fraction` | Edits go to SSTables |
+| `split-tasks` | 1.5% | 10% | `split.worker-memory-fraction` | Outputs go to scratch files |
+| `standby` | 1% | 3% | | Standbys fall behind |
+| `tokens` | 0 | 5% | `token.memory-fraction` | Old API tokens are evicted, from half of the limit; then writes with new tokens wait |
+| `early-writes` | 0 | 3% | `range.early-write-memory-fraction` | They are [spilled](../../docs/internals/ranges.md#early-writes) from half of the limit; then writes wait |
+| `log-buffer` | 2% | 2% | `log.buffer-fraction` | Writes wait |
+| `batches`: writes up to 1 MiB, while they are applied | 1.5% | 35% | | `UNAVAILABLE` |
+| `requests`: all others over 16 KiB | 0.2% | 35% | | `UNAVAILABLE` |
+| `small-requests`: all others with over 2 KiB of parsed objects, such as a read of 15 keys | 0 | 15%, plus 1% that is always available, half of it only to reads | | `UNAVAILABLE` |
+| `collector-requests`: the bodies and samples of [collectors](../../docs/collectors.md) | 0 | 35% | | Status 503 |
+| `forwarded-requests` | 3% | 3% | `api.forward-memory-fraction` | `UNAVAILABLE` |
+| `relayed-calls`: those of a [client that cannot reach an owner](../../docs/clients.md#froe-client). A stream counts 8 MiB, or an eighth of the limit, while it has unanswered requests | 0 | 15% | | `UNAVAILABLE` |
+| `held-requests` | 2% | 2% | `api.hold-memory-fraction` | `UNAVAILABLE` |
+| `waiting-writes`, `waiting-reads` | 1.3%, 0.2% | 2% each | `api.back-pressure-memory-fraction` | `UNAVAILABLE` |
+| `unsent-pages` | 0 | 2%; 6% for a second | `api.scan-memory-fraction` | The scan that has stalled longest ends with `UNAVAILABLE` |
+| `series-cache` | 0 | 3% | `metrics.series-cache-fraction` | Series are [indexed](../../docs/metrics.md#the-index) again |
+| `queries`, also the samples of SampleRowKeys | 0 | 20% | `query.memory-fraction` | A [SQL query](../../docs/sql.md#limits) is refused, SampleRowKeys on over about 100 ranges gets `UNAVAILABLE`, and a [rollup](../../docs/internals/rollups.md#a-round) waits |
+| `change-readers`: open ReadChangeStream calls, and requests that wait for a change | 0 | 4% | | A new call gets `UNAVAILABLE` and ends the oldest one. Requests get at most half; a further one does not wait, and is repeated after 250 ms |
+| `replication`: pages that a replica has requested, until they are applied | 0 | 6% | | Pages shrink to 8 KB, and then requests wait |
+| `prefetched-pages` | 0 | 4% | | Scans stop reading ahead |
+| `large-rows`: rows, filters, and log records over 1 MiB in a recovery | 0.8% | 35% | | The read or the recovery waits |
+| `thread-buffers` | 3% | 3% | | A read that needs more uses `large-rows` |
+
+While ranges [recover their changes](../../docs/internals/change-streams.md#recovery), and so cannot flush, one log record at a time may exceed the pool after a wait of 1 s.
+
+Replays, split tasks and standbys leave 8% of the planned heap free, so that a recovery does not stop the writes of healthy ranges. When the pool lacks the memory for a request or a row, memtables are flushed to make room.
+
+A read that would wait for a recovery, or for another server that is unavailable, gets `UNAVAILABLE` while others use over three quarters of its budget, `requests` or `small-requests`.
+
+The queue of each read pool holds requests of up to 1/32 of the pool (1/16 for large rows), or twice that for several tables. Cancelled ones count until a thread discards them.
+
+Queues, small requests and tokens are checked before an item is added, so each can exceed its limit by one item. `thread-buffers` is an estimate: a read holds up to 1/2048 of the heap (64 KB to 2 MB) of its row, and twice that of blocks, without a reservation. The number of scan threads follows from it: 2 at 256 MB, 5 at 1 GB and 16 at 12 GB.
+
+`froe_memory_used_bytes{budget}` and `froe_memory_limit_bytes{budget}` show each budget. One whose guarantee equals its maximum counts as full.
+
+### Fragmentation
+
+On Java 17 the collector never moves an array of half a region or more, so such arrays can leave no contiguous space for a large write. Three margins counter that:
+
+- A region is 1/128 of the heap up to 8 MiB, so from 1 GB on only arrays of 4 MiB or more are immovable.
+- Each such value in a memtable also counts for a gap of `maxEditBytes`, at most 8 regions, so it is flushed sooner.
+- `requests`, `collector-requests` and `large-rows` cost the pool 4/3 of what they borrow.
+
+Dozens of such values in flight beside one near `maxEditBytes` could still fail an allocation, and the server would exit. Two [attempts to cause that](memory-plan.md) failed.
+
+### Threads
+
+Heartbeats, health reports and outgoing pings have their own connections, network thread and timer. Requests share the other threads as follows.
+
+| Work | Runs on |
+|---|---|
+| A request up to 16 KiB; a cached read of about 10 seeks or 32 KiB | Its network thread |
+| A cached read of up to 256 KiB | The same, until that thread has spent 1 ms on such work since it polled its sockets; then a pool |
+| Other reads | Pools that tables share equally |
+| Other requests up to 1 MiB | A pool |
+| Larger requests, rows over 8 MiB, slow filters | Small pools of their own |
+
+### Outside the heap
+
+| Use | Limit | At the limit |
+|---|---|---|
+| Requests that are still arriving | `node.partial-request-memory-fraction` (10%) of the heap, plus one request | The newest end with `UNAVAILABLE` |
+| Responses that clients do not read | An eighth of the heap; a quarter for a second, and another eighth that is being freed | The calls that have stalled longest end: reads with `UNAVAILABLE`, writes with `UNKNOWN` |

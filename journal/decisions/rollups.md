@@ -58,3 +58,9 @@ The two changes were not measured apart; the exact start can gain at most 1 s. K
 The source's owner reduces each page of changes to distinct marks. A change that is committed before its interval has been over for 2 s, or 5 s in a rollup, gives one mark for all keys of the page, so punctual writes cause almost no traffic.
 
 A *chunk* is the query's pages up to 4 MB of groups or one second, and then up to the end of a prefix. The query runs on primitive arrays; if it fails at a value of another length or at an overflow, or meets a summary with a wide sum, the chunk is repeated with a form that guards each value. The shard merges the pages, deletes the stored summaries that the result lacks, and writes the result. If a chunk needs over half of the `queries` budget, or a row exceeds its owner's `large-rows`, the shard divides the span of time. If one interval is still too large, it reads that repeatedly, and each time keeps the next rows of summaries that fit a quarter of the budget. One shard of a server at a time may use over an eighth of it, and the others queue. Marks are charged to `queries` too, and the reader pauses at a 64th of it.
+
+## Expired sources in detail
+
+A rollup of a rollup starts after the samples that expire in the first 12 hours of the finer one, or in a tenth of their max-age if that is less. If the finer one skips an interval, because it lags by the whole max-age, the coarser interval gets no summary either. A finer one that has lost its checkpoints counts all expired intervals as skipped, and the coarser one keeps the summaries that it has of them.
+
+A rollup knows each earlier max-age of its source, also one inside a union or an intersection, and one of a replica's primary. It summarizes what is stored if a version limit has removed samples before its creation, or if a program copied them from a table in which some had expired.

@@ -55,3 +55,13 @@ That is still 0.6 µs for each value, about 18 times the cost in day rows. [The 
 
 - One thread merges all groups. Nothing spills to disk.
 - The ordered code of integer key fields is tested for order and round trips, but not against bytes from Cloud Bigtable. No behavior was compared with that service.
+
+## The limits of a query's size
+
+| Limit | Value | Beyond it |
+|---|---|---|
+| Text; parameters | 65,536 characters; 256 KB | `INVALID_ARGUMENT` |
+| Nesting of expressions and subqueries; operators | 100; 200 | The same |
+| Columns of a `SELECT`; expression nodes with aliases expanded | 1,000; 50,000 | The same |
+| A name; the names and types of the result's columns | 300 characters; 1 MB | The same |
+| Parts of a type; its nesting | 200; 16 | The same |

@@ -72,7 +72,7 @@ One run each, unless two are shown, with at most 2 million writes on each surviv
 | Overwrites of one cell | `--backlog-shape one_cell --set flush.size=16GB --victim-memory 24GB --memory 16GB` | 0.51* | 6.43 |
 | Ten times the survivors' memory budgets | `--memory 1360MB --victim-memory 16GB --set split.replay-memory-fraction=0.1 --survivor-writes 700000` | 1.11* | 13.6 |
 | A tenth of the backlog | `--backlog-writes 4200000 --survivor-writes 700000` | Not measured | 0.90 |
-| With TLS | [Security](../../docs/security.md#cost-of-tls) | 0.65* | |
+| With TLS | [Figures of TLS](figures-tls.md) | 0.65* | |
 
 An asterisk marks commit `de84faf2`; the others are of `2fb949f0`. With 1 MB values, the heal's probes now repeat every 4 s instead of every second, so they add less load than in 0.1.0.
 
