@@ -6,12 +6,28 @@
 
 **Cause.** HDFS checks a volume only after an I/O error. That check passes on an empty mount point, because it creates the missing directories.
 
-**Fix.** Twice a second, `VolumeMonitor` looks for each volume's `current/VERSION`, and hands a volume without it to HDFS as failed. The NameNode then copies its blocks. The node reports no replica as lost while it has a failed volume.
+**Fix.** Twice a second, `VolumeMonitor` looks for each volume's `current/VERSION`, and hands a volume without it to HDFS as failed. The NameNode then copies its blocks. The node reports no replica as lost while it has a failed volume. No new block or segment goes to such a volume. A node exits if it loses its last volume, or more than `dfs.datanode.failed.volumes.tolerated`.
 
-**Test.** `DataNodeChangesIT.restoresTheReplicasOfADiskThatIsRemovedFromARunningNode`.
+**Test.** `DataNodeChangesIT.restoresTheReplicasOfADiskThatIsRemovedFromARunningNode`, and `SmallBlockVolumePolicyTest`.
 
-**Cost.** Two `stat` calls a second for each volume.
-
-**Undone for a DataNode's last volume, and beyond `dfs.datanode.failed.volumes.tolerated`.** The DataNode exited then. In an independent check its supervisor restarted it, and it formatted the empty mount point. Writes went there, and the remount hid them: after three nodes' disks were absent for 30 s, 14 files had no replica. Such a node now keeps running as before, stores no segment on that volume, and its replicas stay counted. Only that check's script covers this case. An exit with code 2 would keep systemd from restarting it, but not every supervisor.
+**Cost.** Two `stat` calls a second for each volume, and one for each new block.
 
 **Limit.** The verdict shows the missing replicas, and only the DataNode's log and HDFS's metrics name the volume. A disk that fails while the kernel still caches that file's entry is left to HDFS's own check.
+
+## A restart formatted the empty mount point
+
+**Found by.** An independent check of that exit, which was then undone until this fix.
+
+**Symptom.** A DataNode that started while its disk was unmounted formatted the mount point. Writes went there, and the remount hid them: after three nodes' disks were absent for 30 s, 12 to 14 files had no replica.
+
+**Cause.** An unmounted disk looked like a replaced one. Only the mount table tells them apart.
+
+**Fix.** `MountGuard` stores in HDFS, for each address and data directory, its mount point and its path within its file system. An unformatted directory counts as a failed volume if it is now on the file system that contains that mount point. The second value shows this behind a container's bind mount. An empty disk at the same mount point, or another path, joins as before. A running node exits only after it has stored that record.
+
+**Rejected.** A local record: `node.directory` may be on that disk, and `/dev/shm` does not survive the reboot after which a mount fails. `/etc/fstab`: it lacks other mounts, and a container has none.
+
+**Test.** `MountLocationTest`, and `DataNodeChangesIT.exitsWithoutItsOnlyDiskAndFormatsOnlyAMountedOne`, which stores the record itself because a test cannot mount. With real mounts, three DataNodes were killed and restarted while unmounted. Before the fix, 12 files had no replica. After it, the nodes exited until the remount, and no file or acknowledged write was lost.
+
+**Cost.** The directory `/froe-mounts-1` in HDFS, which earlier releases ignore. A disk that is removed for good needs another disk at its mount point, or another path in the DataNode's settings.
+
+**Limit.** There is no record before a DataNode's first start with this release, at a new address, or for [one that is no superuser](datanode-needs-superuser.md). A mount point that an earlier release has formatted is accepted.

@@ -20,6 +20,7 @@ import io.froe.hdfs.datanode.DataNodeServiceHost;
 import io.froe.hdfs.datanode.DeclaredDiskGuard;
 import io.froe.hdfs.datanode.DiskRollbackGuard;
 import io.froe.hdfs.datanode.GuardedDatasetFactory;
+import io.froe.hdfs.datanode.MountGuard;
 import io.froe.hdfs.datanode.ReplicaLossCheck;
 import io.froe.hdfs.datanode.SmallBlockVolumePolicy;
 import io.froe.hdfs.datanode.StartupPort;
@@ -332,13 +333,14 @@ public final class HdfsDaemons {
     // A DataNode that finds no NameNode sleeps for 5 s before its next attempt.
     awaitPeers("NameNodes", nameNodes, Ports::isListening, 1);
     configureAccess("datanode", configuration.get("dfs.datanode.hostname"));
-    DataDirectories blockDirectories = DataDirectories.openDirectories(configuration);
     Configuration clientConfiguration = HdfsDefaults.createClientConfiguration(settings);
-    DeclaredDiskGuard declarationGuard =
-        new DeclaredDiskGuard(
-            new DataNodeRegistry(
-                new DFSClient(FileSystem.getDefaultUri(clientConfiguration), clientConfiguration)),
-            blockDirectories.paths());
+    DataNodeRegistry registry =
+        new DataNodeRegistry(
+            new DFSClient(FileSystem.getDefaultUri(clientConfiguration), clientConfiguration));
+    MountGuard mountGuard = new MountGuard(registry, configuration);
+    DataDirectories blockDirectories = DataDirectories.openDirectories(configuration, mountGuard);
+    mountGuard.startPublishing();
+    DeclaredDiskGuard declarationGuard = new DeclaredDiskGuard(registry, blockDirectories.paths());
     declarationGuard.setAsideDeclaredDisks();
     DiskRollbackGuard.protectDirectories(
         settings,
@@ -364,9 +366,11 @@ public final class HdfsDaemons {
       DataNodeServiceHost.startService(settings, dataNode, lossCheck);
     }
     declarationGuard.startChecks(dataNode);
-    new VolumeMonitor(dataNode).startMonitoring();
+    VolumeMonitor volumeMonitor = new VolumeMonitor(dataNode, mountGuard);
+    volumeMonitor.startMonitoring();
     while (dataNode.isDatanodeUp()) {
       declarationGuard.checkNotDeclared();
+      volumeMonitor.checkEnoughVolumes();
       Thread.sleep(LIVENESS_INTERVAL_MILLIS);
     }
   }

@@ -3,11 +3,13 @@ package io.froe.hdfs.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
+import com.google.common.hash.Hashing;
 import io.froe.runtime.Environment;
 import io.froe.runtime.Failures;
 import io.froe.runtime.filestore.NodeIdentity;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -37,12 +39,15 @@ public final class DataNodeRegistry {
   /** Has a directory for each declared UUID whose files its returned host still keeps. */
   private static final String KEPT_DIRECTORY = "/froe-kept-replicas-1";
 
+  /** Has a directory for each pair of a DataNode's address and one of its data directories. */
+  private static final String MOUNT_DIRECTORY = "/froe-mounts-1";
+
   /** The data port's address and the host name, separated by a space. */
   private static final String ADDRESS_ATTRIBUTE = "user.address";
 
   public static final String LOST_ATTRIBUTE = "user.lost";
 
-  /** The host and the directories of the kept files. */
+  /** The host and the directories of the kept files, or a data directory's mount. */
   private static final String LOCATION_ATTRIBUTE = "user.location";
 
   private final DFSClient client;
@@ -118,6 +123,22 @@ public final class DataNodeRegistry {
     }
     locationsById.values().removeIf(String::isEmpty);
     return locationsById;
+  }
+
+  public void storeMountLocation(String ipcAddress, Path dataDirectory, String location)
+      throws IOException {
+    setAttribute(
+        MOUNT_DIRECTORY, computeMountId(ipcAddress, dataDirectory), LOCATION_ATTRIBUTE, location);
+  }
+
+  /** Returns an empty string if none is stored. */
+  public String getMountLocation(String ipcAddress, Path dataDirectory) throws IOException {
+    return getAttribute(
+        MOUNT_DIRECTORY, computeMountId(ipcAddress, dataDirectory), LOCATION_ATTRIBUTE);
+  }
+
+  private static String computeMountId(String ipcAddress, Path dataDirectory) {
+    return Hashing.sha256().hashString(ipcAddress + " " + dataDirectory, UTF_8).toString();
   }
 
   private List<String> listIds(String directory) throws IOException {

@@ -36,7 +36,8 @@ public record DataDirectories(List<Path> paths, boolean hasFailedVolume) {
    * Locks the working directories. It removes the others from {@code configuration}, so that HDFS
    * cannot use one that has missed the check for a rollback.
    */
-  public static DataDirectories openDirectories(Configuration configuration) throws IOException {
+  public static DataDirectories openDirectories(Configuration configuration, MountGuard mountGuard)
+      throws IOException {
     int toleratedCount = configuration.getInt(DFS_DATANODE_FAILED_VOLUMES_TOLERATED_KEY, 0);
     String[] locations = configuration.getTrimmedStrings(DFS_DATANODE_DATA_DIR_KEY);
     int maxFailedCount =
@@ -48,6 +49,7 @@ public record DataDirectories(List<Path> paths, boolean hasFailedVolume) {
     for (String location : locations) {
       Path path = Path.of(StorageLocation.parse(location).getUri());
       try {
+        mountGuard.checkMounted(path);
         // Without a write, because a full disk must still serve its replicas.
         DiskChecker.checkDir(path.toFile());
         pathsByLocation.put(location, path);

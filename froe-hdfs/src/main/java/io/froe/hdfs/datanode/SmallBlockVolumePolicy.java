@@ -8,7 +8,10 @@ import org.apache.hadoop.hdfs.server.datanode.fsdataset.FsVolumeSpi;
 import org.apache.hadoop.hdfs.server.datanode.fsdataset.RoundRobinVolumeChoosingPolicy;
 import org.apache.hadoop.util.DiskChecker.DiskOutOfSpaceException;
 
-/** Lets small blocks use the {@link CatalogReserve}. Hadoop creates it by reflection. */
+/**
+ * Skips unmounted volumes, and lets small blocks use the {@link CatalogReserve}. Hadoop creates it
+ * by reflection.
+ */
 public final class SmallBlockVolumePolicy<V extends FsVolumeSpi>
     extends RoundRobinVolumeChoosingPolicy<V> {
   private volatile CatalogReserve reserve =
@@ -22,10 +25,11 @@ public final class SmallBlockVolumePolicy<V extends FsVolumeSpi>
 
   @Override
   public V chooseVolume(List<V> volumes, long blockSize, String storageId) throws IOException {
+    List<V> mountedVolumes = volumes.stream().filter(VolumeMonitor::isMounted).toList();
     try {
-      return super.chooseVolume(volumes, blockSize, storageId);
+      return super.chooseVolume(mountedVolumes, blockSize, storageId);
     } catch (DiskOutOfSpaceException e) {
-      for (V volume : volumes) {
+      for (V volume : mountedVolumes) {
         if (blockSize <= HdfsFileStore.CATALOG_BLOCK_SIZE
             && reserve.getCatalogBytes(volume) >= blockSize) {
           reserve.releaseFileIfFull(volume);

@@ -15,13 +15,32 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Fails each volume whose disk has been removed from a DataNode that can run without it, so that
- * the NameNode stops counting its replicas. HDFS checks a volume only after an I/O error, and that
- * check passes on an empty mount point, because it creates the missing directories.
+ * Fails each volume whose disk has been removed, or ends a DataNode that cannot run without it, so
+ * that the NameNode stops counting its replicas. HDFS checks a volume only after an I/O error, and
+ * that check passes on an empty mount point, because it creates the missing directories.
  */
-public record VolumeMonitor(DataNode dataNode) {
+public final class VolumeMonitor {
   private static final Logger logger = LoggerFactory.getLogger(VolumeMonitor.class);
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
+
+  private final DataNode dataNode;
+  private final MountGuard mountGuard;
+  private volatile Set<FsVolumeSpi> missingRequiredVolumes = Set.of();
+
+  public VolumeMonitor(DataNode dataNode, MountGuard mountGuard) {
+    this.dataNode = dataNode;
+    this.mountGuard = mountGuard;
+  }
+
+  /** Throws if the node has lost more volumes than it tolerates, so that its process ends. */
+  public void checkEnoughVolumes() throws IOException {
+    Set<FsVolumeSpi> volumes = missingRequiredVolumes;
+    // Without the published mounts, a restart would format the empty mount points.
+    if (!volumes.isEmpty() && mountGuard.isPublished()) {
+      throw new IOException(
+          "volumes=" + volumes + " are required, and have failed: current/VERSION is inaccessible");
+    }
+  }
 
   public void startMonitoring() {
     DaemonThreads.startThread(
@@ -56,10 +75,10 @@ public record VolumeMonitor(DataNode dataNode) {
         }
       }
     }
-    // A DataNode that exited would be restarted, and would format the empty mount points.
-    if (!removedVolumes.isEmpty()
-        && removedVolumes.size() < volumeCount
-        && toleratesFailures(removedVolumes.size())) {
+    boolean isTolerated =
+        removedVolumes.size() < volumeCount && toleratesFailures(removedVolumes.size());
+    missingRequiredVolumes = isTolerated ? Set.of() : removedVolumes;
+    if (isTolerated && !removedVolumes.isEmpty()) {
       logger.error("volumes={} have failed: current/VERSION is inaccessible", removedVolumes);
       // This waits until every reference to these volumes is closed.
       dataNode.handleVolumeFailures(removedVolumes);

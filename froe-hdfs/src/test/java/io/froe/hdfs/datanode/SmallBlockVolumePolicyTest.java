@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import com.google.common.reflect.Reflection;
 import io.froe.hdfs.client.HdfsFileStore;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,10 @@ class SmallBlockVolumePolicyTest {
     SmallBlockVolumePolicy<FsVolumeSpi> policy = new SmallBlockVolumePolicy<>();
     policy.setConf(new Configuration(/* loadDefaults= */ false));
 
+    assertThatIOException()
+        .as("the result for an empty mount point")
+        .isThrownBy(() -> policy.chooseVolume(volumes, HdfsFileStore.CATALOG_BLOCK_SIZE, ""));
+    Files.createFile(Files.createDirectory(directory.resolve("current")).resolve("VERSION"));
     assertThat(policy.chooseVolume(volumes, HdfsFileStore.CATALOG_BLOCK_SIZE, ""))
         .isSameAs(volumes.get(0));
     assertThatIOException().isThrownBy(() -> policy.chooseVolume(volumes, 64 << 20, ""));

@@ -11,6 +11,7 @@ import com.google.common.net.HostAndPort;
 import io.froe.cli.cluster.Node;
 import io.froe.daemon.config.ConfigFiles;
 import io.froe.daemon.config.Role;
+import io.froe.hdfs.client.DataNodeRegistry;
 import io.froe.hdfs.client.HdfsFileStore;
 import io.froe.hdfs.client.HdfsSettings;
 import io.froe.log.LogOutputs;
@@ -39,6 +40,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * One of four DataNodes restarts with another address, other volumes or HDFS's own dataset. Each
@@ -343,6 +345,26 @@ class DataNodeChangesIT {
     assertNoLossReported(replicas, "has moved here");
   }
 
+  /** Another real path stands for another device: both change the disk's fingerprint. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/cloned-datanode-reports-loss.md",
+      withExceptions = AssertionError.class)
+  void reportsTheLossInARollbackOnAnotherDevice(@TempDir Path image) throws IOException {
+    Node node = hdfs.findReplicaNodes(PATH).get(0);
+    List<LogReplica> replicas = findReplicas(node);
+    copyDisk(node, image);
+    hdfs.startNodes(List.of(node));
+    restoreDisk(node, image);
+    Path volume = node.dataDirectory().resolve("blocks");
+    Files.createSymbolicLink(volume, Files.move(volume, volume.resolveSibling("other-device")));
+
+    hdfs.cluster.startNode(node.name());
+
+    awaitLossOrRefusal(replicas, "has moved here");
+    assertLossReported(replicas);
+  }
+
   @Test
   void startsWithAFailedVolumeAndReportsNoLossOfItsReplicas() throws IOException {
     Node node = hdfs.findReplicaNodes(PATH).get(0);
@@ -395,6 +417,33 @@ class DataNodeChangesIT {
         "three replicas are on mounted disks", TIMEOUT, () -> countBlockFiles(blockName) == 3);
     assertNoLossReported(replicas.subList(0, 1), "may be on a failed volume");
     assertThatThrownBy(replicas.get(1)::fenceReplica).isNotInstanceOf(ReplicaLostException.class);
+  }
+
+  /** A test cannot mount, so it stores the location that a disk at that directory would have. */
+  @Test
+  void exitsWithoutItsOnlyDiskAndFormatsOnlyAMountedOne() throws IOException {
+    Node node = hdfs.findReplicaNodes(PATH).get(0);
+    List<LogReplica> replicas = findReplicas(node);
+    Path volume = node.dataDirectory().resolve("blocks");
+    String ipcAddress = node.host() + ":" + (node.port() + 2);
+    DataNodeRegistry registry = hdfs.store.getRegistry();
+    Polling.waitUntil(
+        "the mount is published",
+        TIMEOUT,
+        () -> !registry.getMountLocation(ipcAddress, volume).isEmpty());
+    String actualLocation = registry.getMountLocation(ipcAddress, volume);
+    registry.storeMountLocation(ipcAddress, volume, volume.toRealPath() + "\0/");
+
+    Files.move(volume, volume.resolveSibling("unmounted"));
+    Polling.waitUntil("the DataNode exits", TIMEOUT, () -> !hdfs.cluster.isRunning(node.name()));
+    hdfs.cluster.startNode(node.name());
+
+    assertThatThrownBy(() -> hdfs.cluster.awaitListening(node.name(), TIMEOUT))
+        .hasMessageContaining("its disk is not mounted");
+    assertThat(volume.resolve("current/VERSION")).doesNotExist();
+    registry.storeMountLocation(ipcAddress, volume, actualLocation);
+    hdfs.startNodes(List.of(node));
+    assertLossReported(replicas);
   }
 
   private long countBlockFiles(String name) throws IOException {
