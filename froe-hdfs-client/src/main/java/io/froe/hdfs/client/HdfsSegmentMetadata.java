@@ -63,6 +63,11 @@ public final class HdfsSegmentMetadata implements SegmentMetadata {
         : Optional.empty();
   }
 
+  /** Returns the text by which a NameNode's "not found" for a marker names its file system. */
+  public static String formatAbsence(String blockPoolId) {
+    return "blockPoolId=" + blockPoolId + " has no such file";
+  }
+
   @Override
   public Placement chooseNodes(int replicaCount, long maxLength, Set<String> avoidedNodes)
       throws IOException {

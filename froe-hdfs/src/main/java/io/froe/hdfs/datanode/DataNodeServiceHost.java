@@ -1,5 +1,6 @@
 package io.froe.hdfs.datanode;
 
+import com.google.common.collect.Streams;
 import com.google.common.io.Closeables;
 import com.google.common.primitives.Longs;
 import io.froe.hdfs.client.BackgroundCalls;
@@ -38,7 +39,8 @@ import org.apache.hadoop.hdfs.protocol.HdfsConstants.DatanodeReportType;
 import org.apache.hadoop.hdfs.server.datanode.DataNode;
 import org.apache.hadoop.hdfs.server.datanode.fsdataset.FsDatasetSpi.FsVolumeReferences;
 import org.apache.hadoop.hdfs.server.datanode.fsdataset.FsVolumeSpi;
-import org.apache.hadoop.util.functional.CallableRaisingIOE;
+import org.apache.hadoop.ipc.RemoteException;
+import org.apache.hadoop.security.AccessControlException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -147,19 +149,33 @@ public final class DataNodeServiceHost implements ServiceHost {
 
   /**
    * A NameNode of another cluster does not list this DataNode, and one with an old disk accepts no
-   * write, so neither makes it delete a replica.
+   * write, so neither makes it delete a replica. Only a superuser gets that list; any other
+   * DataNode needs its block pool in the response.
    */
   @Override
   public boolean isMarkerDeleted(long markerId) throws IOException {
     String path = "/.reserved/.inodes/" + markerId;
-    if (isFound(() -> client.exists(path)) || !isListedByNameNode()) {
+    if (isExistingInode(path)) {
       return false;
     }
-    return !isFound(
-        () -> {
-          client.setTimes(path, System.currentTimeMillis(), /* atime= */ -1);
-          return true;
-        });
+    boolean isReportDenied = false;
+    try {
+      if (!isListedByNameNode()) {
+        return false;
+      }
+    } catch (RemoteException e) {
+      if (!AccessControlException.class.getName().equals(e.getClassName())) {
+        throw e;
+      }
+      isReportDenied = true;
+    }
+    try {
+      client.setTimes(path, System.currentTimeMillis(), /* atime= */ -1);
+      return false;
+    } catch (FileNotFoundException e) {
+      return !isReportDenied
+          || (namesOwnBlockPool(e) && !new DataNodeRegistry(client).isDeclaredLost(getNodeId()));
+    }
   }
 
   @Override
@@ -205,12 +221,24 @@ public final class DataNodeServiceHost implements ServiceHost {
     return "segment_" + Long.toHexString(segmentId);
   }
 
-  /** For the path of a missing inode, even a query throws. */
-  private static boolean isFound(CallableRaisingIOE<Boolean> call) throws IOException {
+  /** The NameNode of an earlier release names none. */
+  private boolean namesOwnBlockPool(FileNotFoundException response) throws IOException {
+    String message = String.valueOf(response.getMessage());
+    try (FsVolumeReferences volumes = dataNode.getFSDataset().getFsVolumeReferences()) {
+      return Streams.stream(volumes)
+          .flatMap(volume -> Arrays.stream(volume.getBlockPoolList()))
+          .anyMatch(id -> message.contains(HdfsSegmentMetadata.formatAbsence(id)));
+    }
+  }
+
+  /** For the path of a missing inode, even a query throws. Only an existing one has permissions. */
+  private boolean isExistingInode(String path) throws IOException {
     try {
-      return call.apply();
+      return client.exists(path);
     } catch (FileNotFoundException e) {
       return false;
+    } catch (AccessControlException e) {
+      return true;
     }
   }
 }

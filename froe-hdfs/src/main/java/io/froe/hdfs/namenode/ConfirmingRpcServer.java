@@ -259,7 +259,8 @@ final class ConfirmingRpcServer extends NameNodeRpcServer {
       super.setTimes(path, modificationTime, accessTime);
     } catch (FileNotFoundException e) {
       barrier.confirmResponse();
-      throw e;
+      throw new FileNotFoundException(
+          e.getMessage() + ": " + HdfsSegmentMetadata.formatAbsence(namesystem.getBlockPoolId()));
     }
   }
 

@@ -3,9 +3,12 @@ package io.froe.testing.filestore;
 import static io.froe.testing.filestore.HdfsFixture.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.froe.cli.cluster.Node;
+import io.froe.hdfs.client.DataNodeRegistry;
 import io.froe.runtime.Environment;
+import io.froe.runtime.filestore.NodeIdentity;
 import io.froe.runtime.process.Polling;
 import io.froe.testing.chaos.SegmentReplicaFile;
 import io.froe.testing.cluster.StalledEditLogPlugin;
@@ -117,28 +120,69 @@ class SegmentDeletionIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/datanode-needs-superuser.md",
-      withExceptions = AssertionError.class)
   void deletesReplicasOnADataNodeThatIsNoSuperuser() throws IOException {
     String path = writeSegment();
     List<SegmentReplicaFile> replicas = hdfs.findSegmentReplicas(path);
-    Node node = replicas.get(0).node();
+    restartAsOrdinaryUser(replicas.get(0).node());
+    assertReplicasStay(replicas);
+
+    hdfs.store.delete(path);
+
+    Polling.waitUntil(
+        "all replicas are deleted",
+        TIMEOUT,
+        () -> replicas.stream().allMatch(replica -> Files.notExists(replica.path())));
+  }
+
+  @Test
+  void keepsReplicasOnAnOrdinaryUsersDataNodeWhoseNameNodeIsFormattedAgain() throws IOException {
+    List<SegmentReplicaFile> replicas = hdfs.findSegmentReplicas(writeSegment());
+    restartAsOrdinaryUser(replicas.get(0).node());
+    hdfs.cluster.destroyNode(nameNode.name());
+    hdfs.cluster.startNode(nameNode.name());
+
+    // The new file system issues the marker's inode ID, and deletes that inode.
+    Polling.waitUntil(
+        "the new NameNode accepts a write",
+        TIMEOUT,
+        () -> catchThrowable(() -> hdfs.store.createDirectories("/new".repeat(100))) == null);
+    hdfs.store.delete("/new");
+
+    assertReplicasStay(replicas);
+  }
+
+  /** It publishes neither its disk counter nor its mounts, for the same reason. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/datanode-needs-superuser.md",
+      withExceptions = AssertionError.class)
+  void publishesTheAddressOfANewDataNodeThatIsNoSuperuser() throws IOException {
+    Node node = hdfs.cluster.getNode("datanode-0");
+    DataNodeRegistry registry = hdfs.store.getRegistry();
+    List<NodeIdentity> formerIdentities = registry.listLiveIdentities();
+    hdfs.cluster.destroyNode(node.name());
+    restartAsOrdinaryUser(node);
+    Polling.waitUntil(
+        "the new identity has registered",
+        TIMEOUT,
+        () -> !formerIdentities.containsAll(registry.listLiveIdentities()));
+
+    assertThat(
+            Polling.pollUntil(
+                COLLECTION_DURATION,
+                () ->
+                    registry
+                        .listIdentities(Runnable::run)
+                        .containsAll(registry.listLiveIdentities())))
+        .isTrue();
+  }
+
+  private void restartAsOrdinaryUser(Node node) throws IOException {
     hdfs.killNodes(List.of(node));
     hdfs.cluster.startNode(
         node.name(),
         Map.of("jvm.options", TestClusters.JVM_OPTIONS + " -DHADOOP_USER_NAME=datanode"));
     hdfs.cluster.awaitServing(TIMEOUT);
-
-    hdfs.store.delete(path);
-
-    Polling.waitUntil(
-        "the superusers have deleted their replicas",
-        TIMEOUT,
-        () -> replicas.stream().skip(1).allMatch(replica -> Files.notExists(replica.path())));
-    assertThat(
-            Polling.pollUntil(COLLECTION_DURATION, () -> Files.notExists(replicas.get(0).path())))
-        .isTrue();
   }
 
   private String writeSegment() throws IOException {
