@@ -13,6 +13,7 @@ import org.apache.hadoop.hdfs.protocol.HdfsLocatedFileStatus;
 import org.apache.hadoop.hdfs.protocol.HdfsPartialListing;
 import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
 import org.apache.hadoop.ipc.CallerContext;
+import org.apache.hadoop.ipc.RemoteException;
 import org.apache.hadoop.util.functional.CallableRaisingIOE;
 import org.jspecify.annotations.Nullable;
 
@@ -46,13 +47,22 @@ public final class DataFileOpens {
    */
   static Map<String, LocatedBlocks> locateClosedFiles(DFSClient client, List<String> paths)
       throws IOException {
-    BatchedDirectoryListing response =
-        runMarkedCall(
-            () ->
-                client.batchedListPaths(
-                    paths.toArray(String[]::new),
-                    HdfsFileStatus.EMPTY_NAME,
-                    /* needLocation= */ true));
+    BatchedDirectoryListing response;
+    try {
+      response =
+          runMarkedCall(
+              () ->
+                  client.batchedListPaths(
+                      paths.toArray(String[]::new),
+                      HdfsFileStatus.EMPTY_NAME,
+                      /* needLocation= */ true));
+    } catch (RemoteException e) {
+      // The paths exceed the NameNode's dfs.batched.ls.limit.
+      if (IllegalArgumentException.class.getName().equals(e.getClassName())) {
+        return Map.of();
+      }
+      throw e;
+    }
     // Hadoop returns null for a response without files.
     if (response == null || !Arrays.equals(response.getStartAfter(), READABLE_MARK.toByteArray())) {
       return Map.of();

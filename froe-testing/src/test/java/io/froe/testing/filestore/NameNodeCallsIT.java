@@ -130,6 +130,30 @@ class NameNodeCallsIT {
     openFile.close();
   }
 
+  @Test
+  void opensDataFilesWithALowerListingLimit(@TempDir Path directory) throws IOException {
+    try (HdfsFixture other =
+        new HdfsFixture(
+            directory,
+            3,
+            /* isHighlyAvailable= */ false,
+            Map.of("hdfs.dfs.batched.ls.limit", "2"))) {
+      other.store.createDirectories(StorePaths.getDataDirectory(/* incarnation= */ 1));
+      List<String> paths =
+          IntStream.range(0, 3).mapToObj(number -> StorePaths.getDataFile(1, number)).toList();
+      for (String path : paths) {
+        writeAndClose(other.store.createDataFile(path));
+      }
+
+      Map<String, ReadableFile> filesByPath = other.store.openDataFiles(paths);
+
+      for (String path : paths) {
+        (filesByPath.containsKey(path) ? filesByPath.get(path) : other.store.openFile(path))
+            .close();
+      }
+    }
+  }
+
   /** The marker of a segment is such a file. */
   @Test
   void writesAnUnsyncedLogFileWithThreeForegroundCalls() throws IOException {
