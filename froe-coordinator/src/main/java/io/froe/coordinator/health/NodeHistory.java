@@ -30,6 +30,7 @@ final class NodeHistory {
   private int badRoundBits;
   private int lossyRoundBits;
   private boolean isEvicted;
+  private boolean hasOwnEviction;
   private int evictionCount;
   private int passedRoundCount;
   // Since the last evidence while evicted; otherwise since the readmission or the last decay.
@@ -42,13 +43,18 @@ final class NodeHistory {
   }
 
   /**
-   * Continues the verdict of an earlier term, unless this one has its own. Returns whether it did.
+   * Continues the verdict of an earlier term, unless this term has evicted the node or has restored
+   * a later verdict. Servers that missed responses report older ones. Returns whether it did.
    */
   boolean tryRestoreVerdict(NodeHealth verdict) {
-    if (evictionCount > 0) {
+    boolean wasEvicted = verdict.getState() == NodeHealth.State.EVICTED;
+    boolean isLater =
+        verdict.getEvictionCount() > evictionCount
+            || (verdict.getEvictionCount() == evictionCount && isEvicted && !wasEvicted);
+    if (hasOwnEviction || !isLater) {
       return false;
     }
-    isEvicted = verdict.getState() == NodeHealth.State.EVICTED;
+    isEvicted = wasEvicted;
     evictionCount = verdict.getEvictionCount();
     finding = new Finding(verdict.getCause(), "an earlier coordinator evicted it");
     return true;
@@ -110,6 +116,7 @@ final class NodeHistory {
   void evictNode(Finding cause) {
     evictionCount = isEvicted ? evictionCount : Math.min(evictionCount + 1, MAX_EVICTION_COUNT);
     isEvicted = true;
+    hasOwnEviction = true;
     finding = cause;
     passedRoundCount = 0;
     elapsedRoundCount = 0;

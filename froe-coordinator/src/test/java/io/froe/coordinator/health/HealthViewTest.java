@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.froe.protocol.HealthReport;
 import io.froe.protocol.Heartbeat;
 import io.froe.protocol.Latency;
+import io.froe.protocol.NodeHealth;
 import io.froe.protocol.ServerAddress;
 import io.froe.runtime.Settings;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rounds of scripted evidence from 400 servers and 400 DataNodes. */
@@ -134,6 +136,45 @@ final class HealthViewTest {
     }
 
     assertThat(view.takeVerdicts().isEmpty()).isEqualTo(isAdvancing);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, EVICTED, 1, HEALTHY, false",
+    "1, HEALTHY, 1, EVICTED, false",
+    "1, HEALTHY, 2, EVICTED, true",
+    "2, EVICTED, 1, HEALTHY, true"
+  })
+  void continuesTheLatestVerdictOfAnEarlierTerm(
+      int firstCount,
+      NodeHealth.State firstState,
+      int secondCount,
+      NodeHealth.State secondState,
+      boolean isEvictionExpected) {
+    reportEarlierVerdict(firstCount, firstState);
+    reportEarlierVerdict(secondCount, secondState);
+
+    assertThat(view.getEvictedIncarnations().contains(4L)).isEqualTo(isEvictionExpected);
+  }
+
+  @Test
+  void keepsItsOwnEvictionAgainstVerdictsOfAnEarlierTerm() {
+    assertThat(runRounds(8, host -> host == 3)).contains("server-3");
+
+    reportEarlierVerdict(2, NodeHealth.State.HEALTHY);
+
+    assertThat(view.getEvictedIncarnations()).contains(4L);
+  }
+
+  private void reportEarlierVerdict(int evictionCount, NodeHealth.State state) {
+    HealthReport.Builder report = HealthReport.newBuilder().setIncarnation(1);
+    report
+        .addEarlierVerdictsBuilder()
+        .setRole(NodeHealth.Role.SERVER)
+        .setName("server-3")
+        .setState(state)
+        .setEvictionCount(evictionCount);
+    view.recordReport(report.build(), nowNanos);
   }
 
   /** Returns the names of the nodes that were evicted. */
