@@ -12,7 +12,7 @@ Counting it only beside three undamaged replicas is unsafe too. Two such images 
 
 **No automatic fix is safe.** In `sealsBesideAnUnreadableDisk` and in `keepsWritesThatOnlyUnreadableReplicasHold` with one such disk, the sealer gets one read error and three undamaged replicas without a noted length. It must seal in the first and wait in the second. Only the operator knows whether the disk will return, and whether others were restored from images.
 
-**Open.** An unreadable replica is a missing response again, so the seal waits as for an absent host. Its message, the verdict's next step, the refusal of `declare-lost` and the [runbook](../../docs/runbook.md#declare-a-host-lost) name the remedies: repair the disk and restart the DataNode, or stop the DataNode and declare it lost. `SegmentResponse.is_replica_unreadable` only selects that message.
+**Open.** An unreadable replica is a missing response again, so the seal waits as for an absent host. Its message, the verdict's next step, the refusal of `declare-lost` and the [runbook](../../docs/runbook.md#declare-a-host-lost) name the remedies: repair the disk and restart the DataNode, or stop the DataNode and declare it lost. `SegmentResponse.is_replica_unreadable` only selects that message, which names these DataNodes first, because the verdict shortens it. Outside a seal, the verdict shows only the replicas that a failed volume takes with it: no response that a coordinator gets has the number of failed volumes.
 
 **Tests.** In `UnreadableReplicaTest`, `keepsWritesThatOnlyUnreadableReplicasHold` loses writes with the attempt, with one unreadable disk and with two. `sealsOnceTheUnreadableNodesAreDeclaredLost` has the declaration. `sealsBesideAnUnreadableDisk` is expected to fail.
 

@@ -53,6 +53,7 @@ final class FenceRound {
   private final Map<Response, Long> corruptOffsets = new LinkedHashMap<>();
   private final Set<String> lostNodeNames = new HashSet<>();
   private final Set<String> silentHosts = new TreeSet<>();
+  private final Set<String> unreadableNodeNames = new TreeSet<>();
   private boolean isVerified;
   private long lastOutcomeNanos;
 
@@ -177,6 +178,10 @@ final class FenceRound {
     return silentHosts;
   }
 
+  Set<String> getUnreadableNodeNames() {
+    return unreadableNodeNames;
+  }
+
   String describeOutcomes() {
     return String.join("; ", outcomes);
   }
@@ -222,8 +227,8 @@ final class FenceRound {
     } catch (ReplicaUnreadableException e) {
       // Not a response: only this replica may have the bytes that contradict an old image.
       silentHosts.add(request.replica.getIdentity().host());
-      outcomes.add(
-          e.getMessage() + " (repair its disk and restart it, or stop it before declare-lost)");
+      unreadableNodeNames.add(node);
+      outcomes.add(e.getMessage());
     } catch (IOException e) {
       silentHosts.add(request.replica.getIdentity().host());
       outcomes.add("node=" + node + " failed with " + e);

@@ -187,8 +187,14 @@ final class FileFence {
 
   private String describeMissingProof(FenceRound current) {
     String remedy = "";
-    if (!current.getSilentHosts().isEmpty()) {
+    if (!current.getUnreadableNodeNames().isEmpty()) {
       remedy =
+          " DataNodes have a failed volume or read errors: "
+              + String.join(", ", current.getUnreadableNodeNames())
+              + ". Repair their disks and restart them, or stop them before declare-lost.";
+    }
+    if (!current.getSilentHosts().isEmpty()) {
+      remedy +=
           " Start the missing DataNodes. If their disks are gone for good, run `froe admin declare-lost "
               + String.join(" ", current.getSilentHosts())
               + "`.";

@@ -99,6 +99,40 @@ final class UnreadableReplicaTest {
     }
   }
 
+  /** The verdict shortens the message, and the responses at its end can be cut off. */
+  @Test
+  void namesTheUnreadableNodeBeforeTheResponses() throws IOException {
+    try (LogFixture log = new LogFixture(LogKind.THREE_OF_FOUR, 1)) {
+      List<String> names = new ArrayList<>();
+      var unused =
+          startSealAfterPowerLoss(
+              log,
+              1,
+              node -> {
+                node.getSegmentDisk().failExistingFileReads();
+                names.add(node.toString());
+              });
+      CompletableFuture<IOException> failure = new CompletableFuture<>();
+      SealListener listener =
+          new SealListener() {
+            @Override
+            public void acceptExtent(LogExtent extent) {}
+
+            @Override
+            public void reportUnreadableFile(IOException cause) {
+              failure.complete(cause);
+            }
+          };
+      SimulatedProcess process = log.simulation.createProcess("second-sealer");
+      LogSealer sealer = new LogSealer(process, log.hdfs.connect(process), log.settings);
+      unused =
+          process.startTask(() -> sealer.sealRenamed(LogFixture.SEALED_DIRECTORY, 1, listener));
+
+      assertThat(log.simulation.await(failure).getMessage())
+          .containsSubsequence("failed volume or read errors: " + names.get(0), "The responses");
+    }
+  }
+
   @Test
   void endsAWaitingSealAtItsCancellation() throws IOException {
     try (LogFixture log = new LogFixture(LogKind.THREE_OF_FOUR, 1)) {
