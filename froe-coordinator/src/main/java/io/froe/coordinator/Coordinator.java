@@ -333,6 +333,9 @@ public final class Coordinator {
     if (isElected && !hasTerm) {
       hasTerm = true;
       hasMetRival = false;
+      if (!isRetry) {
+        takeoverFailure = Optional.empty();
+      }
       EventLoop loop = new EventLoop(environment, eventThread);
       loop.addStopListener(this::endTerm);
       // The predecessor's rack may be silent. Finding that overlaps the NameNode's failover.

@@ -45,6 +45,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -185,8 +186,21 @@ public final class StatusQueries {
     };
   }
 
-  Duration getUnavailableDuration() {
+  Optional<Duration> getUnavailableDuration() {
     return loads.getUnavailableDuration();
+  }
+
+  /** Returns the number of ranges that each live server owns and has opened, by its name. */
+  Map<String, Integer> countOpenRanges() {
+    return catalog.getServers().stream()
+        .filter(CatalogServer::isLive)
+        .collect(
+            Collectors.toMap(
+                server -> server.getAddress().getName(),
+                server ->
+                    server.getRangeIds().size()
+                        - loads.getOpeningRangeCount(server.getIncarnation()),
+                Integer::sum));
   }
 
   List<String> listAwaitedHosts() {

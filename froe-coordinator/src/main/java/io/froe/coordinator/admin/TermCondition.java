@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -21,7 +22,7 @@ import java.util.stream.Stream;
  * What the active coordinator contributes to the cluster's verdict. It may be ahead of the durable
  * catalog, because it is needed most while no record can be synced.
  *
- * @param unavailableDuration the longest time for which a range has not served in this term
+ * @param unavailableDuration the longest time for which a range has not served, if known
  * @param recoveries those whose ranges do not all serve yet
  * @param awaitedHosts the hosts for whose replicas the seal of a server's log waits
  * @param deadServers the names of the servers that failed recently and have not returned
@@ -30,7 +31,8 @@ public record TermCondition(
     CoordinatorStatus status,
     DurabilityReport durability,
     Duration catalogStall,
-    Duration unavailableDuration,
+    Optional<Duration> unavailableDuration,
+    Map<String, Integer> openRangeCountsByServer,
     List<RecoveryStatus> recoveries,
     List<String> awaitedHosts,
     List<String> deadServers,
@@ -52,6 +54,7 @@ public record TermCondition(
         term.replicas().getSummary(),
         Comparators.max(term.log().getStallDuration(), term.log().getMirrorStallDuration()),
         term.queries().getUnavailableDuration(),
+        term.queries().countOpenRanges(),
         term.queries().listActiveRecoveries(),
         term.queries().listAwaitedHosts(),
         List.copyOf(

@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
@@ -41,7 +42,6 @@ public final class LoadTracker implements CatalogListener, SessionListener {
   private final List<BiConsumer<RangeDescriptor, RangeLoad>> reportListeners = new ArrayList<>();
   // Each owner, once for each range that this term gave it and that does not serve yet.
   private final Multiset<Long> openingOwners = HashMultiset.create();
-  private final long termStartNanos;
   private final long firstNewRangeId;
   // The ranges of earlier terms that have not yet served in this one.
   private int unservedInheritedCount;
@@ -53,7 +53,6 @@ public final class LoadTracker implements CatalogListener, SessionListener {
     this.catalog = catalog;
     windowNanos = Math.max(1, settings.get(AssignmentSettings.BALANCER_DELAY).toNanos());
     loadsByRangeId = new ConcurrentHashMap<>(catalog.getRangeCount());
-    termStartNanos = environment.getMonotonicNanos();
     firstNewRangeId = catalog.getNextRangeId();
     unservedInheritedCount = catalog.getRangeCount();
   }
@@ -96,17 +95,19 @@ public final class LoadTracker implements CatalogListener, SessionListener {
             .filter(this::isUnavailable);
   }
 
-  /** Returns the longest time for which a range has not served in this term. */
-  public Duration getUnavailableDuration() {
+  /**
+   * Returns the longest time for which a range has not served. It is empty while a range of an
+   * earlier term has not served in this one, because the start of that outage is unknown.
+   */
+  public Optional<Duration> getUnavailableDuration() {
     long now = environment.getMonotonicNanos();
-    return Duration.ofNanos(
-        now
-            - (unservedInheritedCount > 0
-                ? termStartNanos
-                : unavailableNanosByRangeId.values().stream().findFirst().orElse(now)));
+    long startNanos = unavailableNanosByRangeId.values().stream().findFirst().orElse(now);
+    return unservedInheritedCount > 0
+        ? Optional.empty()
+        : Optional.of(Duration.ofNanos(now - startNanos));
   }
 
-  int getOpeningRangeCount(long incarnation) {
+  public int getOpeningRangeCount(long incarnation) {
     return openingOwners.count(incarnation);
   }
 

@@ -7,7 +7,6 @@ import io.froe.hdfs.client.HdfsDefaults;
 import io.froe.hdfs.client.HdfsFileStore;
 import io.froe.hdfs.config.HdfsDaemonSettings;
 import io.froe.hdfs.journalnode.JournalNodeClient;
-import io.froe.log.WriterTimeLimit;
 import io.froe.log.seal.AwaitedHostsException;
 import io.froe.protocol.ClusterProblem.Cause;
 import io.froe.protocol.ClusterVerdict;
@@ -32,14 +31,14 @@ import java.util.stream.Stream;
 
 /** The evidence of a coordinator: its term, its probes and the reports of the other processes. */
 public final class CoordinatorVerdictSource implements VerdictSource {
-  private static final Duration REPORT_LIFETIME = Duration.ofSeconds(5);
+  static final Duration REPORT_LIFETIME = Duration.ofSeconds(5);
   private static final Duration MAX_CATALOG_DELAY = Duration.ofSeconds(20);
 
   private record ReceivedReport(NodeReport report, long timeNanos) {}
 
   private final Environment environment;
   private final String name;
-  private final Supplier<Duration> directoryCheckValidity;
+  private final Supplier<String> stopDelayDescription;
   private final String endpoint;
   private final Coordinator coordinator;
   // Builds and sends the verdicts, which would otherwise occupy the event thread.
@@ -71,8 +70,8 @@ public final class CoordinatorVerdictSource implements VerdictSource {
     this.standbyListener = standbyListener;
     verdictThread = environment.createExecutor("verdict", 1);
     name = RuntimeSettings.getNodeName(settings);
-    directoryCheckValidity =
-        () -> WriterTimeLimit.getValidity(settings, environment.getClusterVersion());
+    stopDelayDescription =
+        () -> VerdictBuilder.describeStopDelay(settings, environment.getClusterVersion());
     endpoint = RuntimeSettings.getEndpoint(settings);
     disk = DiskWatcher.startPolls(settings);
     hdfs = new HdfsWatcher(environment, settings, fileStore);
@@ -169,7 +168,8 @@ public final class CoordinatorVerdictSource implements VerdictSource {
           .map(AwaitedHostsException::getHostsOf)
           .ifPresent(hosts -> builder.addAwaitedHosts("The catalog", hosts));
     }
-    addReports(builder, coordinatorFailure.isEmpty() && hasExpired(electionNanos));
+    addReports(
+        builder, term.isPresent(), coordinatorFailure.isEmpty() && hasExpired(electionNanos));
     return builder.buildVerdict();
   }
 
@@ -189,7 +189,7 @@ public final class CoordinatorVerdictSource implements VerdictSource {
   }
 
   private void addProbes(VerdictBuilder builder) {
-    hdfs.addEvidence(builder, directoryCheckValidity.get());
+    hdfs.addEvidence(builder, stopDelayDescription.get());
     builder.addAwaitedHosts("The NameNodes' edit log", listAwaitedJournalHosts());
     builder.addNodes(
         Cause.NAMENODE_DOWN, "NameNodes do not answer", MemberProbe.listDownMembers(nameNodes));
@@ -222,7 +222,7 @@ public final class CoordinatorVerdictSource implements VerdictSource {
         : List.of();
   }
 
-  private void addReports(VerdictBuilder builder, boolean isComplete) {
+  private void addReports(VerdictBuilder builder, boolean isActive, boolean isComplete) {
     reportsByName.values().removeIf(received -> hasExpired(received.timeNanos));
     List<NodeReport> reports = reportsByName.values().stream().map(ReceivedReport::report).toList();
     builder.addFullDisks(
@@ -236,7 +236,10 @@ public final class CoordinatorVerdictSource implements VerdictSource {
         .forEach(report -> serversByName.put(report.getName(), report.getServer()));
     builder.addServers(serversByName, isComplete);
     builder.addRollups(serversByName.values());
-    if (isComplete && knowsOtherCoordinator && reports.stream().noneMatch(this::canTakeOver)) {
+    // After a takeover the standby is usually the failed predecessor, so it must report first.
+    if ((isActive || isComplete)
+        && knowsOtherCoordinator
+        && reports.stream().noneMatch(this::canTakeOver)) {
       builder.addProblem(
           Cause.NO_STANDBY_COORDINATOR, "No standby that can take over reports to %s.", name);
     }

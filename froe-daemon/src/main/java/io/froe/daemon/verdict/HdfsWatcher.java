@@ -52,8 +52,8 @@ final class HdfsWatcher {
     startPoll(KEPT_REPLICA_INTERVAL, this::pollKeptReplicas);
   }
 
-  void addEvidence(VerdictBuilder builder, Duration directoryCheckValidity) {
-    builder.addNameNodeSilence(getSilence(), directoryCheckValidity);
+  void addEvidence(VerdictBuilder builder, String stopDelayDescription) {
+    builder.addNameNodeSilence(getSilence(), stopDelayDescription);
     getCurrentStatus().ifPresent(builder::addHdfsStatus);
     builder.addKeptReplicas(keptReplicaLocations);
   }

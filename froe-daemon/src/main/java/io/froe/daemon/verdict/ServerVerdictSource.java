@@ -1,6 +1,5 @@
 package io.froe.daemon.verdict;
 
-import io.froe.log.WriterTimeLimit;
 import io.froe.protocol.ClusterVerdict;
 import io.froe.protocol.NodeReport;
 import io.froe.protocol.ServerCondition;
@@ -18,14 +17,14 @@ import java.util.function.Supplier;
 /** The evidence of a table server, which decides only while no coordinator answers. */
 public final class ServerVerdictSource implements VerdictSource {
   private final String name;
-  private final Supplier<Duration> directoryCheckValidity;
+  private final Supplier<String> stopDelayDescription;
   private final TableServer server;
   private final DiskWatcher disk;
 
   public ServerVerdictSource(Environment environment, Settings settings, TableServer server) {
     name = RuntimeSettings.getNodeName(settings);
-    directoryCheckValidity =
-        () -> WriterTimeLimit.getValidity(settings, environment.getClusterVersion());
+    stopDelayDescription =
+        () -> VerdictBuilder.describeStopDelay(settings, environment.getClusterVersion());
     this.server = server;
     disk = DiskWatcher.startPolls(settings);
   }
@@ -45,7 +44,7 @@ public final class ServerVerdictSource implements VerdictSource {
     VerdictBuilder builder = new VerdictBuilder(name);
     coordinatorFailure.ifPresent(builder::addMissingCoordinator);
     builder.addNameNodeSilence(
-        Duration.ofMillis(condition.getNameNodeSilenceMillis()), directoryCheckValidity.get());
+        Duration.ofMillis(condition.getNameNodeSilenceMillis()), stopDelayDescription.get());
     builder.addFullDisks(disk.isFull() ? List.of(name) : List.of());
     builder.addServers(Map.of(name, condition), /* isComplete= */ false);
     return CompletableFuture.completedFuture(builder.buildVerdict());

@@ -6,6 +6,8 @@ import com.google.errorprone.annotations.FormatMethod;
 import io.froe.coordinator.admin.TermCondition;
 import io.froe.coordinator.session.ClusterTime;
 import io.froe.hdfs.client.HdfsStatus;
+import io.froe.log.LogSettings;
+import io.froe.log.WriterTimeLimit;
 import io.froe.protocol.ClusterProblem;
 import io.froe.protocol.ClusterProblem.Cause;
 import io.froe.protocol.ClusterVerdict;
@@ -15,6 +17,8 @@ import io.froe.protocol.DurabilityReport;
 import io.froe.protocol.ServerCondition;
 import io.froe.protocol.rollup.RollupConditions;
 import io.froe.runtime.ClusterClock;
+import io.froe.runtime.ClusterVersion;
+import io.froe.runtime.Settings;
 import io.froe.runtime.filestore.FileStore;
 import java.time.Duration;
 import java.util.Collection;
@@ -24,6 +28,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** The rules that turn evidence into a verdict. It has no clock or I/O. Not thread-safe. */
 final class VerdictBuilder {
@@ -51,6 +56,7 @@ final class VerdictBuilder {
   private final ClusterVerdict.Builder verdict = ClusterVerdict.newBuilder();
   private final Map<Cause, ClusterProblem> problemsByCause = new EnumMap<>(Cause.class);
   private final Set<String> fullNodeNames = new TreeSet<>();
+  private Map<String, Integer> openRangeCountsByServer = Map.of();
 
   VerdictBuilder(String sourceName) {
     verdict.setSource(sourceName);
@@ -60,13 +66,37 @@ final class VerdictBuilder {
     return server.getLogStallMillis() >= STOP_DELAY.toMillis();
   }
 
-  void addNameNodeSilence(Duration silence, Duration directoryCheckValidity) {
+  /** Returns {@code verdict} with the problems of {@code earlierVerdict} that stop all requests. */
+  static ClusterVerdict copyOutage(ClusterVerdict earlierVerdict, ClusterVerdict verdict) {
+    VerdictBuilder builder = new VerdictBuilder(verdict.getSource());
+    builder.verdict.mergeFrom(verdict).clearProblems();
+    Stream.concat(
+            earlierVerdict.getProblemsList().stream()
+                .filter(problem -> problem.getLevel() == Level.DOWN),
+            verdict.getProblemsList().stream())
+        .forEach(problem -> builder.problemsByCause.put(problem.getCause(), problem));
+    return builder.buildVerdict();
+  }
+
+  /** A process that starts during the outage cannot learn that the version is finalized. */
+  static String describeStopDelay(Settings settings, ClusterVersion knownVersion) {
+    Duration validity = settings.get(LogSettings.DIRECTORY_CHECK_VALIDITY);
+    Duration knownValidity = WriterTimeLimit.getValidity(settings, knownVersion);
+    return "Reads and writes stop after "
+        + validity.toSeconds()
+        + " s without one"
+        + (knownValidity.equals(validity)
+            ? "."
+            : ", or after " + knownValidity.toSeconds() + " s if an upgrade is not finalized.");
+  }
+
+  void addNameNodeSilence(Duration silence, String stopDelayDescription) {
     if (isPersistent(silence)) {
       addProblem(
           Cause.NO_NAMENODE,
-          "No active NameNode has answered for %d s. Reads and writes stop after %d s without one.",
+          "No active NameNode has answered for %d s. %s",
           silence.toSeconds(),
-          directoryCheckValidity.toSeconds());
+          stopDelayDescription);
     }
   }
 
@@ -129,6 +159,7 @@ final class VerdictBuilder {
 
   void addTerm(TermCondition term, String endpoint) {
     verdict.setCoordinator(term.status()).setCoordinatorEndpoint(endpoint);
+    openRangeCountsByServer = term.openRangeCountsByServer();
     if (isPersistent(term.catalogStall())) {
       addProblem(
           Cause.CATALOG_STALLED,
@@ -180,6 +211,21 @@ final class VerdictBuilder {
    */
   void addServers(Map<String, ServerCondition> serversByName, boolean isComplete) {
     CoordinatorStatus status = verdict.getCoordinator();
+    Set<String> stalledNames =
+        Maps.filterValues(
+                serversByName, server -> server.getLogStallMillis() >= PROBLEM_DELAY.toMillis())
+            .keySet();
+    int stalledRangeCount =
+        Math.min(
+            status.getServingRangeCount(),
+            stalledNames.stream()
+                .mapToInt(name -> openRangeCountsByServer.getOrDefault(name, 0))
+                .sum());
+    if (stalledRangeCount > 0) {
+      verdict
+          .getCoordinatorBuilder()
+          .setServingRangeCount(status.getServingRangeCount() - stalledRangeCount);
+    }
     if ((verdict.hasCoordinator() && status.getLiveServerCount() == 0)
         || (isComplete && serversByName.isEmpty() && status.getConnectedServerCount() == 0)) {
       addProblem(Cause.NO_SERVER, "No table server is serving.");
@@ -192,10 +238,9 @@ final class VerdictBuilder {
     } else {
       addNodes(
           Cause.LOG_STALLED,
-          "Servers cannot sync their logs",
-          Maps.filterValues(
-                  serversByName, server -> server.getLogStallMillis() >= PROBLEM_DELAY.toMillis())
-              .keySet());
+          "Servers cannot sync their logs"
+              + (stalledRangeCount > 0 ? ", so " + stalledRangeCount + " ranges do not serve" : ""),
+          stalledNames);
       addNodes(
           Cause.SERVER_OVERLOADED,
           "Servers refuse writes",
@@ -263,12 +308,9 @@ final class VerdictBuilder {
   private void addRanges(TermCondition term) {
     CoordinatorStatus status = term.status();
     int unavailableCount = status.getRangeCount() - status.getServingRangeCount();
-    // A new term does not know for how long the ranges of a missing server have not served.
-    boolean isServerMissing = status.getConnectedServerCount() < status.getLiveServerCount();
     if (unavailableCount > 0
-        && (isServerMissing
-            || !term.recoveries().isEmpty()
-            || isPersistent(term.unavailableDuration()))) {
+        && (!term.recoveries().isEmpty()
+            || term.unavailableDuration().map(VerdictBuilder::isPersistent).orElse(true))) {
       addProblem(
           Cause.RANGES_UNAVAILABLE,
           "%d of %d ranges do not serve. Recoveries in progress: %d.",

@@ -23,12 +23,17 @@ import java.util.concurrent.CompletableFuture;
 public final class VerdictTracker extends VerdictServiceGrpc.VerdictServiceImplBase {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration MAX_REPORT_DELAY =
+      CoordinatorVerdictSource.REPORT_LIFETIME.plus(POLL_INTERVAL);
+
+  private record Election(long timeNanos, ClusterVerdict previousVerdict) {}
 
   private final Transport transport;
   private final String ownEndpoint;
   private final CompletableFuture<VerdictSource> source = new CompletableFuture<>();
   private final CompletableFuture<SharedVerdictQuery> ownQuery = new CompletableFuture<>();
   private volatile Optional<String> electedEndpoint = Optional.empty();
+  private volatile Optional<Election> lastElection = Optional.empty();
   private volatile CompletableFuture<ClusterVerdict> currentPoll;
   private volatile ClusterVerdict lastVerdict = ClusterVerdict.getDefaultInstance();
 
@@ -41,12 +46,19 @@ public final class VerdictTracker extends VerdictServiceGrpc.VerdictServiceImplB
 
   public void startPolls(
       Environment environment, LockService lockService, VerdictSource ownSource) {
-    lockService.watchCoordinator(endpoint -> electedEndpoint = Optional.of(endpoint));
+    lockService.watchCoordinator(
+        endpoint -> {
+          lastElection = Optional.of(new Election(environment.getMonotonicNanos(), lastVerdict));
+          electedEndpoint = Optional.of(endpoint);
+        });
     ownQuery.complete(
         new SharedVerdictQuery(
             environment,
             CALL_TIMEOUT,
-            () -> ownSource.deriveVerdict(Optional.empty()),
+            () ->
+                ownSource
+                    .deriveVerdict(Optional.empty())
+                    .thenApply(verdict -> keepOutage(verdict, environment.getMonotonicNanos())),
             failure -> describeQueryFailure(ownSource, failure)));
     source.complete(ownSource);
     environment.scheduleRepeatedly(
@@ -122,6 +134,20 @@ public final class VerdictTracker extends VerdictServiceGrpc.VerdictServiceImplB
 
   private CompletableFuture<ClusterVerdict> deriveOwnVerdict() {
     return ownQuery.thenCompose(SharedVerdictQuery::requestVerdict);
+  }
+
+  /**
+   * Coordinators that cannot take over pass the election on. Each then lacks the servers' reports
+   * for a moment, which is no evidence that the outage in its predecessor's verdict has ended.
+   */
+  private ClusterVerdict keepOutage(ClusterVerdict verdict, long nowNanos) {
+    return lastElection
+        .filter(election -> nowNanos - election.timeNanos < MAX_REPORT_DELAY.toNanos())
+        .filter(
+            unused ->
+                !verdict.hasCoordinator() && verdict.getLevel() == ClusterVerdict.Level.CRITICAL)
+        .map(election -> VerdictBuilder.copyOutage(election.previousVerdict, verdict))
+        .orElse(verdict);
   }
 
   /** Keeps a coordinator whose event thread is stuck from repeating its last verdict. */

@@ -15,14 +15,19 @@ import io.froe.protocol.RecoveryStatus;
 import io.froe.protocol.RollupCondition;
 import io.froe.protocol.ServerAddress;
 import io.froe.protocol.ServerCondition;
+import io.froe.runtime.ClusterVersion;
+import io.froe.runtime.Settings;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class VerdictBuilderTest {
   private ClusterTime.Condition time =
@@ -76,11 +81,29 @@ final class VerdictBuilderTest {
     assertVerdict(Level.CRITICAL, Cause.RANGES_UNAVAILABLE);
   }
 
-  @Test
-  void reportsRangesAtOnceWhileAServerIsNotConnected() {
-    connectedServerCount = 1;
-    addTerm(4, Duration.ZERO, List.of());
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void reportsRangesOfAnEarlierTermAtOnce(int serverCount) {
+    connectedServerCount = serverCount;
+    addTerm(4, /* unavailableDuration= */ null, List.of());
     assertVerdict(Level.CRITICAL, Cause.RANGES_UNAVAILABLE);
+  }
+
+  @Test
+  void ignoresMovingRangeBesideADisconnectedServer() {
+    connectedServerCount = 1;
+    addTerm(9, Duration.ofSeconds(1), List.of());
+    assertVerdict(Level.HEALTHY);
+  }
+
+  @Test
+  void countsRangesOfAServerThatCannotLogAsNotServing() {
+    addTerm(10, Duration.ZERO, List.of());
+    builder.addServers(Map.of("a", STOPPED, "b", WORKING), /* isComplete= */ true);
+
+    assertThat(builder.buildVerdict().getCoordinator().getServingRangeCount()).isEqualTo(7);
+    assertThat(builder.buildVerdict().getProblems(0).getDescription())
+        .isEqualTo("Servers cannot sync their logs, so 3 ranges do not serve: a.");
   }
 
   @Test
@@ -98,11 +121,18 @@ final class VerdictBuilderTest {
         .isEqualTo("Recoveries are blocked: server-3 (no replica of 100%).");
   }
 
-  @Test
-  void statesDurationAfterWhichRequestsNeedNameNode() {
-    builder.addNameNodeSilence(Duration.ofSeconds(6), Duration.ofSeconds(20));
+  @ParameterizedTest
+  @CsvSource({
+    "6, 'stop after 630 s without one.'",
+    "0, 'stop after 630 s without one, or after 20 s if an upgrade is not finalized.'"
+  })
+  void statesDurationAfterWhichRequestsNeedNameNode(int knownVersion, String expectedText) {
+    ClusterVersion version = new ClusterVersion();
+    version.acceptNumber(knownVersion);
+    builder.addNameNodeSilence(
+        Duration.ofSeconds(6), VerdictBuilder.describeStopDelay(Settings.DEFAULTS, version));
     assertThat(builder.buildVerdict().getProblems(0).getDescription())
-        .contains("for 6 s", "stop after 20 s");
+        .contains("for 6 s", expectedText);
   }
 
   @Test
@@ -188,7 +218,9 @@ final class VerdictBuilderTest {
   }
 
   private void addTerm(
-      int servingRangeCount, Duration unavailableDuration, List<RecoveryStatus> recoveries) {
+      int servingRangeCount,
+      @Nullable Duration unavailableDuration,
+      List<RecoveryStatus> recoveries) {
     CoordinatorStatus status =
         CoordinatorStatus.newBuilder()
             .setLiveServerCount(2)
@@ -201,7 +233,8 @@ final class VerdictBuilderTest {
             status,
             DurabilityReport.getDefaultInstance(),
             Duration.ZERO,
-            unavailableDuration,
+            Optional.ofNullable(unavailableDuration),
+            Map.of("a", 3, "b", 7),
             recoveries,
             /* awaitedHosts= */ List.of(),
             List.of(),

@@ -1,5 +1,6 @@
 package io.froe.testing.controlplane;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.bigtable.admin.v2.ColumnFamily;
@@ -157,6 +158,10 @@ final class ControlPlane implements AutoCloseable {
               server.writeLog(fileCount, 100);
               return true;
             });
+  }
+
+  Coordinator getCoordinator(SimulatedProcess process) {
+    return requireNonNull(coordinatorsByProcess.get(process));
   }
 
   List<SimulatedProcess> findActiveCoordinators() {

@@ -1,10 +1,12 @@
 package io.froe.testing.controlplane;
 
 import static io.froe.testing.controlplane.ControlPlane.getProcess;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.bigtable.admin.v2.DeleteTableRequest;
+import io.froe.coordinator.Coordinator;
 import io.froe.protocol.AdminServiceGrpc;
 import io.froe.protocol.CommitRequest;
 import io.froe.protocol.CommitResponse;
@@ -180,6 +182,33 @@ final class TakeoverTest {
 
     assertFileCount(2);
     assertThat(cluster.simulation.getProbeCount("catalog.takeover-skipped-term")).isPositive();
+  }
+
+  @Test
+  void reportsNoFailureOfAnEarlierElection() {
+    var faults =
+        cluster.hdfs.addFaultInjector(
+            (process, operation, path) ->
+                path.startsWith("/catalog") && !process.getName().equals("coordinator-2")
+                    ? FileFault.FAIL_BEFORE
+                    : null);
+    cluster.awaitActiveCoordinator().crash();
+    cluster.waitUntil(() -> cluster.simulation.getProbeCount("coordinator.takeover-failed") > 0);
+    SimulatedProcess failedProcess = requireNonNull(cluster.locks.getElectedProcess());
+    SimulatedProcess successor = cluster.startCoordinator("coordinator-2");
+    cluster.runSeconds(1);
+    cluster.locks.expireSession(failedProcess);
+    assertThat(cluster.awaitActiveCoordinator()).isSameAs(successor);
+    faults.cancel();
+    cluster.runSeconds(10);
+
+    successor.crash();
+
+    Coordinator coordinator = cluster.getCoordinator(failedProcess);
+    cluster.simulation.runUntil(
+        () -> coordinator.isActive() || coordinator.getTakeoverFailure().isPresent(),
+        Duration.ofMinutes(1));
+    assertThat(coordinator.getTakeoverFailure()).isEmpty();
   }
 
   @Test
