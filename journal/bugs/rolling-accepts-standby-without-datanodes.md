@@ -1,15 +1,15 @@
-# `rolling restart` accepts a standby coordinator that reaches no DataNode
-
-Open.
+# `rolling restart` accepted a standby coordinator that reached no DataNode
 
 **Found by.** A tester of the operator's tools, after [the check of the standby](rolling-accepts-unusable-standby.md) was added.
 
 **Symptom.** The standby's host reached the NameNodes and ZooKeeper, but no DataNode. 20 s later, `rolling restart` stopped the active coordinator. The standby won the election and could not take over, so no coordinator was active for 30 s, until the link was restored. Reads and writes continued.
 
-**Cause.** `StandbyCatalog.readFile` catches every `IOException`, so `followCatalog` returns normally. `follows_catalog` and `catalog_delay_millis` therefore prove only that the NameNode lists the log's directory.
+**Cause.** `StandbyCatalog.readFile` caught every `IOException`, so `followCatalog` returned normally. `follows_catalog` and `catalog_delay_millis` therefore proved only that the NameNode lists the log's directory. Without a snapshot, the first follow of a process read no file at all.
 
-**Fix.** None was tried. A healthy standby's read can fail too, as on a deleted file, an incomplete last batch, or a block without synced bytes. To count every failed read could therefore block the rolling restart of a healthy cluster. A fix must distinguish these failures on real HDFS, or compare the standby's index with the active coordinator's.
+**Fix.** Each follow opens every log file, and only DataNodes know the length of an open one. The follow now applies what it has read, and then throws if the log's end is unreadable. Three failures do not count, since a healthy standby has them too: a deleted file, an incomplete last batch, and a file that a later readable one has replaced. `follows_catalog` also needs an index above 0. The standby makes the same calls as before, and a takeover is unchanged.
 
-**Test.** `StandbyReadFailureTest`, which is expected to fail.
+**Test.** `StandbyReadFailureTest.followFailsIfNoLogFileIsReadable`, which was expected to fail.
 
-**Cost.** None.
+**Cost.** Reasoned: while too few replicas of the log's last file respond, the standby logs a warning at each follow, and `rolling` waits.
+
+**Limit.** A link that breaks in the last seconds before the stop is not noticed. A standby of cluster version 5 does not report its follows, so in a rollback only its versions and its view of the election are checked.

@@ -11,6 +11,7 @@ import io.froe.coordinator.store.CatalogLog;
 import io.froe.coordinator.store.CatalogSettings;
 import io.froe.coordinator.store.CatalogStore;
 import io.froe.coordinator.store.EventLoop;
+import io.froe.coordinator.store.IncompleteFollowException;
 import io.froe.coordinator.store.MirrorStallCheck;
 import io.froe.coordinator.store.UnsupportedVersionException;
 import io.froe.coordinator.version.MemberProber;
@@ -505,9 +506,13 @@ public final class Coordinator {
       } else {
         long index = store.followCatalog(() -> hasTerm);
         followNanos = environment.getMonotonicNanos();
-        hasFollowed = true;
+        // Without a snapshot, the first follow reads no file.
+        hasFollowed = index > 0;
         eventThread.execute(() -> recordFollowedIndex(index));
       }
+    } catch (IncompleteFollowException e) {
+      logger.warn("Cannot follow the catalog: {}", e.getMessage());
+      eventThread.execute(() -> recordFollowedIndex(e.getIndex()));
     } catch (UnsupportedVersionException e) {
       environment.halt(String.valueOf(e.getMessage()), null);
     } catch (FileNotFoundException e) {

@@ -8,6 +8,7 @@ import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +31,11 @@ final class CatalogFollower {
     this.fileStore = fileStore;
   }
 
-  /** Returns the index that the catalog has reached, or 0 if it has none. Blocks. */
+  /**
+   * Returns the index that the catalog has reached, or 0 if it has none. Blocks.
+   *
+   * @throws IncompleteFollowException if the end of the log is unreadable
+   */
   long followCatalog(BooleanSupplier isTakingOver) throws IOException {
     long restoreId = fileStore.getRestoreId();
     List<FileEntry> rootEntries = fileStore.listDirectory(CatalogDirectory.ROOT);
@@ -87,8 +92,14 @@ final class CatalogFollower {
     if (current == null) {
       return 0;
     }
-    current.followLog(fileStore, directory, snapshotIndex, isCancelled);
-    return current.getIndex();
+    Optional<IOException> failure =
+        current.followLog(fileStore, directory, snapshotIndex, isCancelled);
+    long index = current.getIndex();
+    // A catalog that is behind the snapshot is replaced by it.
+    if (failure.isPresent() && index >= snapshotIndex) {
+      throw new IncompleteFollowException(index, failure.get());
+    }
+    return index;
   }
 
   /**

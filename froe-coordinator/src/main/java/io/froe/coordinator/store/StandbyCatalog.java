@@ -3,17 +3,21 @@ package io.froe.coordinator.store;
 import com.google.protobuf.UnsafeByteOperations;
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogMessages;
+import io.froe.log.CorruptLogException;
 import io.froe.log.LogFileNames;
 import io.froe.log.read.LogReader;
 import io.froe.protocol.CatalogRecord;
 import io.froe.protocol.TermStarted;
 import io.froe.runtime.filestore.FileEntry;
 import io.froe.runtime.filestore.FileStore;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -63,8 +67,11 @@ final class StandbyCatalog {
     return isDetached ? List.of() : catalog.listLiveEndpoints();
   }
 
-  /** Applies what the log of {@code directory}'s term has gained. */
-  void followLog(
+  /**
+   * Applies what the log of {@code directory}'s term has gained. Returns the failure of a read,
+   * unless a later file is readable: the writer may have abandoned the earlier one for that cause.
+   */
+  Optional<IOException> followLog(
       FileStore fileStore,
       CatalogDirectory directory,
       long snapshotIndex,
@@ -81,21 +88,34 @@ final class StandbyCatalog {
     Map<String, Long> previousLengths = Map.copyOf(readLengthsByFileName);
     Iterable<FileEntry> entries = fileStore.listDirectory(logDirectory);
     readLengthsByFileName.clear();
+    NavigableMap<Long, IOException> failuresByFileNumber = new TreeMap<>();
+    long lastReadableNumber = Long.MIN_VALUE;
     for (FileEntry entry : entries) {
-      if (LogFileNames.parseFileNumber(entry.name()).isPresent()) {
-        long start = previousLengths.getOrDefault(entry.name(), 0L);
-        readLengthsByFileName.put(
-            entry.name(),
-            isCancelled.getAsBoolean()
-                ? start
-                : readFile(fileStore, logDirectory + "/" + entry.name(), start));
+      OptionalLong fileNumber = LogFileNames.parseFileNumber(entry.name());
+      if (fileNumber.isEmpty()) {
+        continue;
       }
+      long length = previousLengths.getOrDefault(entry.name(), 0L);
+      try {
+        if (!isCancelled.getAsBoolean()) {
+          length = readFile(fileStore, logDirectory + "/" + entry.name(), length);
+        }
+        // An empty file opens without a DataNode.
+        if (length > 0) {
+          lastReadableNumber = Math.max(lastReadableNumber, fileNumber.getAsLong());
+        }
+      } catch (IOException e) {
+        failuresByFileNumber.put(fileNumber.getAsLong(), e);
+      }
+      readLengthsByFileName.put(entry.name(), length);
     }
     applyRecords(readAdoptedRecords(fileStore, directory));
+    return Optional.ofNullable(failuresByFileNumber.higherEntry(lastReadableNumber))
+        .map(Map.Entry::getValue);
   }
 
   /** Returns the offset at which the next read starts. */
-  private long readFile(FileStore fileStore, String path, long start) {
+  private long readFile(FileStore fileStore, String path, long start) throws IOException {
     try {
       return LogReader.readUnsealed(
           fileStore,
@@ -106,7 +126,8 @@ final class StandbyCatalog {
                   CatalogMessages.parseStored(
                       CatalogRecord.parser(),
                       UnsafeByteOperations.unsafeWrap(bytes, offset, length))));
-    } catch (IOException e) {
+    } catch (FileNotFoundException | CorruptLogException e) {
+      // The log is trimmed, or its last batch is incomplete.
       logger.debug("Cannot follow logFile={} at present: {}", path, e.toString());
       return start;
     }

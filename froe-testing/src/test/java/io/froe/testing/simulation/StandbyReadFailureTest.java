@@ -3,15 +3,16 @@ package io.froe.testing.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.froe.coordinator.store.CatalogStore;
+import io.froe.log.CorruptLogException;
 import io.froe.runtime.filestore.ForwardingFileStore;
 import io.froe.runtime.filestore.ReadableFile;
 import io.froe.simulation.SimulatedProcess;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A standby coordinator that can list the catalog's log files, but cannot read them. */
 final class StandbyReadFailureTest {
@@ -23,10 +24,23 @@ final class StandbyReadFailureTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/rolling-accepts-standby-without-datanodes.md",
-      withExceptions = AssertionError.class)
   void followFailsIfNoLogFileIsReadable() throws IOException {
+    assertThat(followWithReadFailure(new IOException("no DataNode is reachable"))).isFalse();
+  }
+
+  @Test
+  void followIgnoresADeletedLogFile() throws IOException {
+    assertThat(followWithReadFailure(new FileNotFoundException("the log is trimmed"))).isTrue();
+  }
+
+  @Test
+  void followIgnoresAnIncompleteLastBatch() throws IOException {
+    assertThat(followWithReadFailure(new CorruptLogException("log", 0, "batchEnd exceeds length")))
+        .isTrue();
+  }
+
+  /** Returns whether a follow succeeds while the opening of each file throws {@code failure}. */
+  private boolean followWithReadFailure(IOException failure) throws IOException {
     var unusedTable = cluster.createTable();
     SimulatedProcess process = cluster.getSimulation().createProcess("standby");
     AtomicBoolean areReadsFailing = new AtomicBoolean();
@@ -35,7 +49,7 @@ final class StandbyReadFailureTest {
           @Override
           public ReadableFile openFile(String path) throws IOException {
             if (areReadsFailing.get()) {
-              throw new IOException("no DataNode is reachable for path=" + path);
+              throw failure;
             }
             return super.openFile(path);
           }
@@ -47,9 +61,7 @@ final class StandbyReadFailureTest {
         cluster.getSimulation().await(process.startTask(() -> store.followCatalog(() -> false)));
 
     areReadsFailing.set(true);
-    boolean hasFollowed = cluster.getSimulation().await(process.startTask(() -> tryFollow(store)));
-
-    assertThat(hasFollowed).as("followCatalog returned without a readable log file").isFalse();
+    return cluster.getSimulation().await(process.startTask(() -> tryFollow(store)));
   }
 
   private static boolean tryFollow(CatalogStore store) {
