@@ -65,6 +65,11 @@ final class TimestampParser {
   /** The magnitudes of the negative offsets that a region has used since 1972. */
   private static final Pattern NEGATIVE_OFFSET = Pattern.compile("(0\\d|1[01]):[03]0|12:00");
 
+  private static final Pattern LITERAL_OR_YEAR = Pattern.compile("'[^']*'|y+|u+");
+
+  /** Java's 2000 would store 91 as 2091. With this one, 50 to 69 are refused as before 1970. */
+  private static final int FIRST_TWO_DIGIT_YEAR = 1950;
+
   private static final BigDecimal NANOS_PER_SECOND = BigDecimal.valueOf(1_000_000_000);
 
   /** With a {@code repeatedInterval}, {@code micros} is the earlier of two possible timestamps. */
@@ -321,7 +326,22 @@ final class TimestampParser {
   }
 
   private static DateTimeFormatterBuilder startFormatter(String pattern) {
-    return new DateTimeFormatterBuilder().parseCaseInsensitive().appendPattern(pattern);
+    DateTimeFormatterBuilder builder = new DateTimeFormatterBuilder().parseCaseInsensitive();
+    Matcher tokens = LITERAL_OR_YEAR.matcher(pattern);
+    int start = 0;
+    while (tokens.find()) {
+      if (tokens.group().equals("yy") || tokens.group().equals("uu")) {
+        builder
+            .appendPattern(pattern.substring(start, tokens.start()))
+            .appendValueReduced(
+                tokens.group().equals("yy") ? ChronoField.YEAR_OF_ERA : ChronoField.YEAR,
+                /* width= */ 2,
+                /* maxWidth= */ 2,
+                FIRST_TWO_DIGIT_YEAR);
+        start = tokens.end();
+      }
+    }
+    return builder.appendPattern(pattern.substring(start));
   }
 
   /** The strict resolver rejects February 30, and needs an era for the pattern letter y. */

@@ -129,6 +129,24 @@ class SampleImportTest extends ImportFixture {
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          3/1/91      | M/d/yy             | 1991
+          700301      | uuMMdd             | 1970
+          3/1/49      | M/d/[yyyy][yy]     | 2049
+          3/1/2091    | M/d/[yyyy][yy]     | 2091
+          yy 99-03-01 | 'yy 'yy-MM-dd      | 1999
+          """)
+  void readsTwoDigitYearFrom1950To2049(String text, String pattern, int expectedYear)
+      throws IOException {
+    assertThat(readTimestamp(text, "--time-zone=UTC;--timestamp-format=" + pattern))
+        .isEqualTo(Instant.parse(expectedYear + "-03-01T00:00:00Z").toEpochMilli() * 1000);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
       textBlock =
           """
           01/02/2025 14:05            | --timestamp-format    | --time-zone=UTC
@@ -141,6 +159,7 @@ class SampleImportTest extends ImportFixture {
           2025-10-26 02:30            | occurs 2 times        | --time-zone=Europe/Zurich
           2025-03-30 02:30            | occurs 0 times        | --time-zone=Europe/Zurich
           2025-03-01T14:05:00.000001Z | --truncate-timestamps |
+          3/1/65 14:05                | before 1970           | --time-zone=UTC;--timestamp-format=M/d/yy H:mm
           1969-12-31T23:59Z           | before 1970           |
           ''                          | timestamp is empty    |
           """)
