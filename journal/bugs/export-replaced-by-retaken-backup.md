@@ -12,4 +12,4 @@
 
 **Cost.** The second completion needs another export directory.
 
-**Limit.** `--verify` still replaces an unreadable manifest, whose times are unknown; it keeps that file under another name.
+**Limit.** `--verify` still replaces [a manifest whose times are unreadable](export-replaces-unverified-manifest.md); it keeps that file under another name.

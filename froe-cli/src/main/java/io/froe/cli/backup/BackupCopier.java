@@ -105,19 +105,54 @@ final class BackupCopier {
         });
   }
 
-  /** Returns null if there is no manifest, and throws if it is that of another backup. */
+  /**
+   * Returns null if there is no intact manifest, and throws if it is that of another backup. With
+   * {@code verifiesCopies}, a damaged one is renamed.
+   */
   private @Nullable BackupManifest findManifestOfSameBackup(
       BackupManifest backup, String backupId, boolean verifiesCopies) throws IOException {
-    BackupManifest previous = findIntactManifest(backupId, verifiesCopies);
-    if (previous != null) {
-      // A catalog from an outdated copy completes a backup again, with later data and end_micros.
-      checkArgument(
-          previous.getBackup().getStartMicros() == backup.getBackup().getStartMicros()
-              && previous.getBackup().getEndMicros() == backup.getBackup().getEndMicros(),
-          "%s belongs to another backup of that name",
-          directory.describeFile(getManifestName(backupId)));
+    String name = getManifestName(backupId);
+    try {
+      if (directory.findChecksum(name) != null) {
+        BackupManifest previous = readManifest(backupId);
+        checkSameBackup(previous, backup, name);
+        return previous;
+      }
+    } catch (IOException e) {
+      if (!verifiesCopies) {
+        throw new IOException(Failures.describeFailure(e) + "; --verify replaces the manifest", e);
+      }
+      checkUnverifiedManifest(backup, name);
+      directory.renameDamagedFile(name);
+      return null;
     }
-    return previous;
+    checkUnverifiedManifest(backup, name);
+    return null;
+  }
+
+  /** The damage may be in the checksum file, or the failure of a read transient. */
+  private void checkUnverifiedManifest(BackupManifest backup, String name) {
+    BackupManifest previous;
+    try {
+      ByteString.Output bytes = ByteString.newOutput();
+      var unused = directory.readFile(name, bytes::write);
+      previous = BackupManifest.parseFrom(bytes.toByteString());
+    } catch (IOException e) {
+      // Missing, or too damaged to name its backup.
+      return;
+    }
+    if (previous.hasBackup()) {
+      checkSameBackup(previous, backup, name);
+    }
+  }
+
+  private void checkSameBackup(BackupManifest previous, BackupManifest backup, String name) {
+    // A catalog from an outdated copy completes a backup again, with later data and end_micros.
+    checkArgument(
+        previous.getBackup().getStartMicros() == backup.getBackup().getStartMicros()
+            && previous.getBackup().getEndMicros() == backup.getBackup().getEndMicros(),
+        "%s belongs to another backup of that name; use another directory, or remove that file and its checksum file",
+        directory.describeFile(name));
   }
 
   /** An import renumbers the files, so an earlier manifest of the same backup may list others. */
@@ -140,21 +175,6 @@ final class BackupCopier {
     return file.getSha256().equals(directory.findChecksum(file.getName()))
         || file.getSha256()
             .equals(directory.readFile(file.getName(), (bytes, offset, count) -> {}));
-  }
-
-  /** With {@code isRepair}, a manifest that cannot be read is renamed and counts as missing. */
-  private @Nullable BackupManifest findIntactManifest(String backupId, boolean isRepair)
-      throws IOException {
-    String name = getManifestName(backupId);
-    try {
-      return directory.findChecksum(name) == null ? null : readManifest(backupId);
-    } catch (IOException e) {
-      if (!isRepair) {
-        throw new IOException(Failures.describeFailure(e) + "; --verify replaces the manifest", e);
-      }
-      directory.renameDamagedFile(name);
-      return null;
-    }
   }
 
   BackupManifest readManifest(String backupId) throws IOException {

@@ -183,6 +183,29 @@ final class BackupCopierTest {
     assertThat(copier.readManifest("monday")).isEqualTo(originalManifest);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "0"})
+  void keepsTheManifestOfAnotherBackupIfItsChecksumFileIsDamaged(String digit) throws IOException {
+    backup.getBackupBuilder().setStartMicros(1).setEndMicros(2);
+    copier.exportBackup(backup.build(), "tuesday", /* verifiesCopies= */ false);
+    Path manifestFile = root.resolve("backups/tuesday.manifest");
+    byte[] originalBytes = Files.readAllBytes(manifestFile);
+    Files.writeString(findFile("tuesday.manifest.sha256"), digit.repeat(64));
+    backup.getBackupBuilder().setStartMicros(3).setEndMicros(4);
+
+    assertThatThrownBy(
+            () -> copier.exportBackup(backup.build(), "tuesday", /* verifiesCopies= */ true))
+        .hasMessageContaining("belongs to another backup of that name");
+    assertThat(manifestFile).hasBinaryContent(originalBytes);
+  }
+
+  @Test
+  void repairsTheChecksumFileOfItsOwnManifest() throws IOException {
+    Files.writeString(findFile(".manifest.sha256"), "0".repeat(64));
+
+    verifyRepair("monday");
+  }
+
   @Test
   void keepsTheManifestThatAnotherBackupGotDuringItsCopies() throws IOException {
     BackupManifest.Builder otherBackup = BackupManifest.newBuilder();
