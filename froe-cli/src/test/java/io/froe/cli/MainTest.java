@@ -27,6 +27,16 @@ class MainTest {
                         "--help", "Example:", "  " + command.getCommandSpec().qualifiedName()));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"query", "rolling plan", "settings"})
+  void acceptsTheJsonOption(String command) {
+    assertThat(listCommands(Main.buildCommandLine("")))
+        .map(CommandLine::getCommandSpec)
+        .filteredOn(spec -> spec.findOption("--json") != null)
+        .map(spec -> spec.qualifiedName())
+        .contains("froe " + command);
+  }
+
   @Test
   void invalidArgumentsHaveTheirOwnExitCode() {
     assertThat(Main.runCommand("clutser")).isEqualTo(ExitCodes.INVALID_INPUT);

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Multimaps;
+import io.froe.cli.command.OutputOptions;
+import io.froe.cli.command.Report;
 import io.froe.daemon.config.DaemonSettings;
 import io.froe.daemon.config.Role;
 import io.froe.daemon.config.SettingsCatalog;
@@ -15,6 +17,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 
 /** {@code froe settings}: prints {@code docs/configuration.md}, and the advanced settings. */
 @Command(
@@ -70,9 +73,25 @@ public final class SettingsCommand implements Runnable {
                   + " gc.deleted-table-retention log.directory-check-validity"
                   + " datanode.verification-period datanode.verification-rate");
 
+  @Mixin private OutputOptions output = new OutputOptions();
+
   @Override
   public void run() {
-    System.out.print(formatReference());
+    if (output.isJson()) {
+      output.printList(
+          "settings",
+          new TreeMap<>(SettingsCatalog.getSettingsByKey())
+              .values().stream().map(SettingsCommand::describeSetting).toList());
+    } else {
+      System.out.print(formatReference());
+    }
+  }
+
+  private static Report describeSetting(Setting<?> setting) {
+    return new Report()
+        .addField("key", setting.key())
+        .addField("default", setting.defaultValue())
+        .addField("meaning", setting.description());
   }
 
   public static String formatReference() {

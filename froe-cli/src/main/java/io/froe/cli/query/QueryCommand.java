@@ -48,7 +48,10 @@ public final class QueryCommand implements Callable<Integer> {
       names = "--format",
       paramLabel = "FORMAT",
       description = "table (the default), csv or jsonl.")
-  private ResultPrinter.Format format = ResultPrinter.Format.TABLE;
+  private ResultPrinter.@Nullable Format format;
+
+  @Option(names = "--json", description = "The same as --format jsonl.")
+  private boolean isJson;
 
   @Option(
       names = "--param",
@@ -74,6 +77,10 @@ public final class QueryCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    checkArgument(
+        !isJson || format == null || format == ResultPrinter.Format.JSONL,
+        "--json contradicts --format %s",
+        format);
     String text = sql.equals("-") ? readStandardInput() : sql;
     String tableId = findTableId(text);
     if (tableId == null || instanceName != null) {
@@ -97,13 +104,19 @@ public final class QueryCommand implements Callable<Integer> {
         Writer output = StandardOutput.openWriter()) {
       QueryResult batch = Failures.joinFuture(scanner.readNextRows());
       ResultPrinter printer =
-          new ResultPrinter(format, batch.columns(), output, StandardOutput.isTerminal());
+          new ResultPrinter(getFormat(), batch.columns(), output, StandardOutput.isTerminal());
       while (!batch.rows().isEmpty()) {
         printer.addRows(batch.rows());
         batch = Failures.joinFuture(scanner.readNextRows());
       }
       printer.flushRows();
     }
+  }
+
+  private ResultPrinter.Format getFormat() {
+    return isJson
+        ? ResultPrinter.Format.JSONL
+        : Objects.requireNonNullElse(format, ResultPrinter.Format.TABLE);
   }
 
   private static String readStandardInput() throws IOException {

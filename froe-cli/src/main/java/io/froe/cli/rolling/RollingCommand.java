@@ -6,6 +6,8 @@ import io.froe.cli.admin.AdminClient;
 import io.froe.cli.cluster.ClusterSpec;
 import io.froe.cli.cluster.LocalCluster;
 import io.froe.cli.cluster.Node;
+import io.froe.cli.command.OutputOptions;
+import io.froe.cli.command.Report;
 import io.froe.cli.command.SettingsOptions;
 import io.froe.daemon.config.Role;
 import java.io.IOException;
@@ -162,16 +164,24 @@ public final class RollingCommand {
       name = "plan",
       description = "Print the steps in their order: on each line, nodes that may stop together.",
       footer = "  froe rolling plan --dir site")
-  void printPlan(@Mixin ClusterOptions cluster, @Mixin PlanOptions selection) throws IOException {
+  void printPlan(
+      @Mixin ClusterOptions cluster, @Mixin PlanOptions selection, @Mixin OutputOptions output)
+      throws IOException {
     List<Node> nodes = cluster.readNodes();
     RestartPlan plan = selection.createPlan(nodes);
+    List<List<String>> steps = new ArrayList<>();
     try (AdminClient admin = cluster.createAdminClient(nodes)) {
       ReadinessCheck readiness = cluster.createCheck(nodes, admin);
       for (Role role : plan.listRoles()) {
         for (List<Node> step : plan.listSteps(role, readiness.findLeader(role))) {
-          System.out.println(String.join(" ", NodeSelection.listNames(step)));
+          steps.add(NodeSelection.listNames(step));
         }
       }
+    }
+    if (output.isJson()) {
+      output.printReport(new Report().addJsonField("steps", steps));
+    } else {
+      steps.forEach(names -> System.out.println(String.join(" ", names)));
     }
   }
 
