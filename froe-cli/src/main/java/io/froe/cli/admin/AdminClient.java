@@ -1,6 +1,7 @@
 package io.froe.cli.admin;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
@@ -37,6 +38,8 @@ import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.StorePaths;
 import io.froe.transport.ChangeOutcomes;
 import io.froe.transport.ClusterClientTransport;
+import io.froe.transport.UnaryCalls;
+import io.grpc.Deadline;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.health.v1.HealthCheckRequest;
@@ -47,7 +50,10 @@ import java.net.ConnectException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * A blocking client of the admin service, for tools and tests. Its endpoints are table servers,
@@ -58,6 +64,7 @@ import java.util.function.Function;
 public final class AdminClient implements AutoCloseable {
   public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration PROBE_GRACE_PERIOD = Duration.ofMillis(200);
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
   private static final Duration REFUSAL_TIMEOUT = Duration.ofSeconds(2);
   private static final int MAX_VERDICT_COUNT = 3;
@@ -109,9 +116,10 @@ public final class AdminClient implements AutoCloseable {
     Stopwatch stopwatch = Stopwatch.createStarted();
     Duration limit = REFUSAL_TIMEOUT;
     int firstIndex = preferredIndex;
-    for (int index = firstIndex; ; index = (index + 1) % endpoints.size()) {
+    for (int index = firstIndex; ; ) {
       String endpoint = endpoints.get(index);
       ChangeDetector detector = new ChangeDetector();
+      Stopwatch attempt = Stopwatch.createStarted();
       try {
         if (endpoints.size() > 1) {
           checkResponding(endpoint);
@@ -133,7 +141,12 @@ public final class AdminClient implements AutoCloseable {
           limit = Comparators.min(timeout, stopwatch.elapsed().plus(DEFAULT_TIMEOUT));
         }
         boolean isOutcomeUnknown = detector.hasSentChange() && !ChangeOutcomes.isUnapplied(e);
-        boolean endsRound = (index + 1) % endpoints.size() == firstIndex;
+        int distance =
+            isOutcomeUnknown
+                ? 1
+                : findNextDistance(index, attempt, timeout.minus(stopwatch.elapsed()));
+        boolean endsRound =
+            Math.floorMod(index - firstIndex, endpoints.size()) + distance >= endpoints.size();
         if (isOutcomeUnknown
             || stopwatch.elapsed().plus(RETRY_DELAY).compareTo(endsRound ? limit : timeout) >= 0) {
           throw Status.fromCode(code)
@@ -149,6 +162,7 @@ public final class AdminClient implements AutoCloseable {
         if (endsRound || !isRefused) {
           Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
         }
+        index = (index + distance) % endpoints.size();
       }
     }
   }
@@ -187,6 +201,7 @@ public final class AdminClient implements AutoCloseable {
     int answerCount = 0;
     for (int index = 0; index < endpoints.size() && answerCount < MAX_VERDICT_COUNT; index++) {
       String endpoint = endpoints.get(index);
+      Stopwatch attempt = Stopwatch.createStarted();
       try {
         ClusterVerdict verdict = fetchVerdictFrom(endpoint, timeout);
         if (verdict.hasCoordinator()) {
@@ -202,6 +217,10 @@ public final class AdminClient implements AutoCloseable {
                 + endpoint
                 + ": "
                 + ExitCodes.describeFailure(Throwables.getRootCause(e));
+        if (isSlowFailure(attempt, timeout)) {
+          List<String> remaining = endpoints.subList(index + 1, endpoints.size());
+          index += findRespondingIndex(remaining, timeout).orElse(remaining.size());
+        }
       }
     }
     return firstVerdict != null
@@ -235,8 +254,9 @@ public final class AdminClient implements AutoCloseable {
   /** Tries each endpoint in turn until {@code timeout}. No coordinator needs to be active. */
   public LostHostReport declareLost(DeclareLostRequest request, Duration timeout) {
     Stopwatch stopwatch = Stopwatch.createStarted();
-    for (int index = preferredIndex; ; index = (index + 1) % endpoints.size()) {
+    for (int index = preferredIndex; ; ) {
       String endpoint = endpoints.get(index);
+      Stopwatch attempt = Stopwatch.createStarted();
       try {
         // An absent host would use up the whole timeout.
         fetchVerdictFrom(endpoint, PROBE_TIMEOUT.multipliedBy(2));
@@ -253,6 +273,8 @@ public final class AdminClient implements AutoCloseable {
           throw e;
         }
         Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
+        int distance = findNextDistance(index, attempt, timeout.minus(stopwatch.elapsed()));
+        index = (index + distance) % endpoints.size();
       }
     }
   }
@@ -308,6 +330,64 @@ public final class AdminClient implements AutoCloseable {
   @Override
   public void close() {
     transport.close();
+  }
+
+  /**
+   * Returns how far after {@code index}, whose {@code attempt} has failed, the next endpoint to try
+   * is. The silent endpoints of a rack, tried in turn, would use up the whole timeout.
+   */
+  private int findNextDistance(int index, Stopwatch attempt, Duration remainingTime) {
+    if (endpoints.size() <= 2 || !isSlowFailure(attempt, PROBE_TIMEOUT)) {
+      return 1;
+    }
+    List<String> others =
+        IntStream.range(index + 1, index + endpoints.size())
+            .mapToObj(otherIndex -> endpoints.get(otherIndex % endpoints.size()))
+            .toList();
+    return 1 + findRespondingIndex(others, Comparators.min(PROBE_TIMEOUT, remainingTime)).orElse(0);
+  }
+
+  private static boolean isSlowFailure(Stopwatch attempt, Duration timeout) {
+    return attempt.elapsed().compareTo(Comparators.min(timeout, PROBE_TIMEOUT).dividedBy(4)) >= 0;
+  }
+
+  /**
+   * Sends all {@code candidates} a call that they do not forward, and returns the index of the
+   * first that has responded shortly after the fastest. The fastest may always be one that is cut
+   * off.
+   */
+  private OptionalInt findRespondingIndex(List<String> candidates, Duration timeout) {
+    Deadline deadline = transport.createDeadline(timeout);
+    List<CompletableFuture<Boolean>> probes =
+        candidates.stream().map(endpoint -> startProbe(endpoint, deadline)).toList();
+    CompletableFuture<Void> firstResponse = new CompletableFuture<>();
+    CompletableFuture<Void> allEnded =
+        CompletableFuture.allOf(
+            probes.stream()
+                .map(
+                    probe ->
+                        probe.thenApply(hasResponse -> hasResponse && firstResponse.complete(null)))
+                .toArray(CompletableFuture<?>[]::new));
+    CompletableFuture.anyOf(firstResponse, allEnded).join();
+    allEnded.completeOnTimeout(null, PROBE_GRACE_PERIOD.toNanos(), NANOSECONDS).join();
+    return IntStream.range(0, probes.size())
+        .filter(index -> probes.get(index).getNow(false))
+        .findFirst();
+  }
+
+  /** The result tells whether the process has responded, even with an error. */
+  private CompletableFuture<Boolean> startProbe(String endpoint, Deadline deadline) {
+    return UnaryCalls.startCall(
+            transport.getChannel(endpoint),
+            HealthGrpc.getCheckMethod(),
+            HealthCheckRequest.getDefaultInstance(),
+            deadline)
+        .handle(
+            (response, failure) -> {
+              Status status = failure == null ? Status.OK : Status.fromThrowable(failure);
+              // The failure of a connection has a cause.
+              return status.getCode() != Status.Code.DEADLINE_EXCEEDED && status.getCause() == null;
+            });
   }
 
   /** Keeps a paused process from using up the whole timeout of a call. */

@@ -1,18 +1,26 @@
 package io.froe.cli.admin;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.Closer;
+import com.google.common.net.InetAddresses;
 import io.froe.protocol.AdminResponse;
 import io.froe.protocol.AdminServiceGrpc;
 import io.froe.protocol.AdminServiceGrpc.AdminServiceBlockingStub;
 import io.froe.protocol.BackupManifest;
+import io.froe.protocol.ClusterVerdict;
 import io.froe.protocol.CoordinatorQuery;
 import io.froe.protocol.CoordinatorStatus;
+import io.froe.protocol.DeclareLostRequest;
 import io.froe.protocol.ExportBackupRequest;
 import io.froe.protocol.FenceServerRequest;
+import io.froe.protocol.HostServiceGrpc;
+import io.froe.protocol.LostHostReport;
 import io.froe.protocol.MoveRangeRequest;
 import io.froe.protocol.ServerStatus;
+import io.froe.protocol.VerdictServiceGrpc;
 import io.froe.rpc.server.ClusterTransport;
 import io.froe.rpc.server.GrpcTransport;
 import io.froe.runtime.Settings;
@@ -22,9 +30,15 @@ import io.froe.runtime.process.PortRange;
 import io.froe.simulation.SimulatedHdfs;
 import io.froe.transport.Refusals;
 import io.froe.transport.UnaryCalls;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
+import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -32,6 +46,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -77,6 +92,63 @@ final class AdminClientTest {
         stub -> stub.moveRange(MOVE));
 
     assertThat(requests).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"callAdmin", "fetchVerdict", "declareLost"})
+  @Tag("full")
+  @Timeout(120)
+  void reachesARunningEndpointAfterManySilentOnes(String method) throws IOException {
+    Duration timeout = Duration.ofSeconds(60);
+    try (Closer closer = Closer.create();
+        PortRange ports = PortRange.reservePorts(1);
+        GrpcTransport transport = GrpcTransport.create(Settings.DEFAULTS)) {
+      List<String> endpoints = new ArrayList<>();
+      while (endpoints.size() < 50) {
+        // Like a paused process, it accepts connections and never responds.
+        ServerSocket socket =
+            closer.register(new ServerSocket(0, 50, InetAddresses.forString("127.0.0.1")));
+        endpoints.add("127.0.0.1:" + socket.getLocalPort());
+      }
+      endpoints.add("127.0.0.1:" + ports.getFirstPort());
+      transport.listen(endpoints.get(50), createRespondingServices());
+
+      try (AdminClient client = AdminClient.create(endpoints, Settings.DEFAULTS)) {
+        switch (method) {
+          case "callAdmin" ->
+              client.callAdmin(
+                  timeout,
+                  stub -> stub.getCoordinatorStatus(CoordinatorQuery.getDefaultInstance()));
+          case "fetchVerdict" ->
+              assertThat(client.fetchVerdict(Duration.ofSeconds(10)).hasCoordinator()).isTrue();
+          default ->
+              assertThat(client.declareLost(DeclareLostRequest.getDefaultInstance(), timeout))
+                  .isEqualTo(LostHostReport.getDefaultInstance());
+        }
+      }
+    }
+  }
+
+  private static List<ServerServiceDefinition> createRespondingServices() {
+    ClusterVerdict verdict =
+        ClusterVerdict.newBuilder().setCoordinator(CoordinatorStatus.getDefaultInstance()).build();
+    return List.of(
+        createService(
+            AdminServiceGrpc.getGetCoordinatorStatusMethod(),
+            CoordinatorStatus.getDefaultInstance()),
+        createService(VerdictServiceGrpc.getGetVerdictMethod(), verdict),
+        createService(HostServiceGrpc.getDeclareLostMethod(), LostHostReport.getDefaultInstance()));
+  }
+
+  private static <Q, R> ServerServiceDefinition createService(
+      MethodDescriptor<Q, R> method, R response) {
+    return ServerServiceDefinition.builder(requireNonNull(method.getServiceName()))
+        .addMethod(
+            method,
+            ServerCalls.asyncUnaryCall(
+                (request, observer) ->
+                    UnaryCalls.sendResponse(CompletableFuture.completedFuture(response), observer)))
+        .build();
   }
 
   @ParameterizedTest
