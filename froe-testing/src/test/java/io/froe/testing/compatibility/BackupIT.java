@@ -1,10 +1,14 @@
 package io.froe.testing.compatibility;
 
+import static com.google.common.collect.MoreCollectors.onlyElement;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParser;
 import io.froe.cli.Main;
 import io.froe.cli.cluster.ClusterSpec;
 import io.froe.cli.cluster.LocalCluster;
@@ -194,8 +198,21 @@ final class BackupIT {
 
     assertThat(runCommand(0, restore))
         .contains(isMirrorLost ? "nothing proves" : "No lost edits", "Nothing has changed");
-    assertThat(runCommand(0, restore + " --confirm --json"))
-        .contains("\"keeps_all_edits\":" + !isMirrorLost);
+    JsonObject report =
+        JsonParser.parseString(
+                runCommand(0, restore + " --confirm --json")
+                    .lines()
+                    .filter(line -> line.startsWith("{"))
+                    .collect(onlyElement()))
+            .getAsJsonObject();
+    assertThat(report.get("keeps_all_edits").getAsBoolean()).isEqualTo(!isMirrorLost);
+    assertThat(report.getAsJsonArray("lost_edits")).isEmpty();
+    String unprovedEnd =
+        "directory=/mirror lacks its last files, so nothing proves that no change or edit followed mirror_index="
+            + report.get("mirror_index");
+    assertThat(report.getAsJsonArray("problems"))
+        .map(JsonElement::getAsString)
+        .isEqualTo(isMirrorLost ? List.of(unprovedEnd) : List.of());
     for (String name : names) {
       cluster.startNode(name);
     }
