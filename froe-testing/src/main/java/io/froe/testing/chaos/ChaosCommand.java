@@ -76,6 +76,9 @@ public final class ChaosCommand implements Subcommand {
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(1);
   private static final int PRINTED_OUTAGES = 5;
 
+  /** The operations that a check of --endpoints has on the heap at once: about 250 MB. */
+  private static final int PARTITION_SIZE = 1_000_000;
+
   @Option(names = "--seed", description = "Fixes the workload and the choice of faults.")
   private long seed = 1;
 
@@ -257,7 +260,8 @@ public final class ChaosCommand implements Subcommand {
   private boolean runOnEndpoints(Duration faultTime, Duration pauseLimit) throws IOException {
     Settings settings = Settings.createFrom(overrides);
     try (GrpcTransport transport = GrpcTransport.create(settings);
-        Workload workload = startWorkload(transport, settings, endpoints, createOptions())) {
+        Workload workload = startWorkload(transport, settings, endpoints, createOptions());
+        History history = workload.getHistory()) {
       long endNanos = workload.getNowNanos() + faultTime.toNanos();
       boolean wasServing = true;
       while (workload.getNowNanos() < endNanos && (stopFile == null || !Files.exists(stopFile))) {
@@ -270,12 +274,12 @@ public final class ChaosCommand implements Subcommand {
       finishWorkload(workload);
       if (faultFile != null) {
         try {
-          FaultFile.readFaults(faultFile, originMicros).forEach(workload.getHistory()::addFault);
+          FaultFile.readFaults(faultFile, originMicros).forEach(history::addFault);
         } catch (IOException e) {
           printProgress("checking without the list of faults: " + e);
         }
       }
-      return checkHistory(workload.getHistory(), pauseLimit);
+      return checkHistory(history, pauseLimit);
     }
   }
 
@@ -299,6 +303,11 @@ public final class ChaosCommand implements Subcommand {
       throws IOException {
     Workload workload =
         new Workload(environment, transport, settings, servers, options, originNanos);
+    if (!endpoints.isEmpty()) {
+      workload
+          .getHistory()
+          .spillOperations(Path.of(System.getProperty("java.io.tmpdir")), PARTITION_SIZE);
+    }
     if (hasChangeStream) {
       workload.enableChangeStream(/* hasEqualClocks= */ endpoints::isEmpty);
     }

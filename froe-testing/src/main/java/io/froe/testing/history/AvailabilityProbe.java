@@ -9,10 +9,12 @@ import io.froe.protocol.RangeRoute;
 import io.froe.protocol.ServerAddress;
 import io.froe.runtime.Environment;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class AvailabilityProbe {
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
   private static final long MIN_OUTAGE_NANOS = Duration.ofMillis(50).toNanos();
+  private static final int MAX_FULLY_READ_SERVER_COUNT = 64;
+  private static final int SAMPLED_SERVER_COUNT = 2;
 
   private final Environment environment;
   private final Prober prober;
@@ -33,7 +37,10 @@ final class AvailabilityProbe {
   private final List<? extends TableAccess> servers;
   private final RowSlot slot;
   private final Set<String> owners = new LinkedHashSet<>();
+  private final Set<String> ownerEndpoints = new HashSet<>();
   private String lastOwner = "";
+  private String lastOwnerEndpoint = "";
+  private long sampleIndex;
   private long roundStartNanos;
   private long lastServedStartNanos = -1;
   private boolean isInRound;
@@ -53,6 +60,7 @@ final class AvailabilityProbe {
     this.recorder = recorder;
     this.history = history;
     this.servers = servers;
+    sampleIndex = slotIndex;
     access = new DirectAccess(client);
     slot = new RowSlot(WorkloadOptions.formatSlotKey(slotIndex) + "-probe");
     client.getRoutingTable().addListener(this::addCurrentOwner);
@@ -101,13 +109,36 @@ final class AvailabilityProbe {
   /** A stale read is likeliest on the old owner, just after the new owner's first write. */
   private void readAfterWrite() {
     if (isRoundSlow()) {
-      for (TableAccess server : servers) {
+      for (TableAccess server : selectServersForReads()) {
         var unused = recorder.sendRead(server, recorder.getRowKey(slot));
       }
     }
     prober
         .probeSequentially(RETRY_DELAY, () -> recorder.sendRead(access, recorder.getRowKey(slot)))
         .thenRun(this::finishRound);
+  }
+
+  private synchronized List<? extends TableAccess> selectServersForReads() {
+    return selectServers(servers, ownerEndpoints, sampleIndex++);
+  }
+
+  /**
+   * Returns all servers of a small cluster. In a larger one, their reads would slow the next round
+   * and so repeat, so it returns the owners and the sample with {@code sampleIndex}.
+   */
+  static <T extends TableAccess> List<T> selectServers(
+      List<T> servers, Set<String> ownerEndpoints, long sampleIndex) {
+    if (servers.size() <= MAX_FULLY_READ_SERVER_COUNT) {
+      return servers;
+    }
+    long sampleStart = sampleIndex * SAMPLED_SERVER_COUNT;
+    return IntStream.range(0, servers.size())
+        .filter(
+            index ->
+                ownerEndpoints.contains(servers.get(index).getEndpoint())
+                    || Math.floorMod(index - sampleStart, servers.size()) < SAMPLED_SERVER_COUNT)
+        .mapToObj(servers::get)
+        .toList();
   }
 
   private synchronized boolean isRoundSlow() {
@@ -120,9 +151,8 @@ final class AvailabilityProbe {
     recordOutage();
     // The next round counts the owners from here: a range can be reassigned between two rounds.
     owners.clear();
-    if (!lastOwner.isEmpty()) {
-      owners.add(lastOwner);
-    }
+    ownerEndpoints.clear();
+    addLastOwner();
     environment.schedule(options.probeInterval(), this::startRound);
   }
 
@@ -149,10 +179,16 @@ final class AvailabilityProbe {
     synchronized (this) {
       if (owner != null) {
         lastOwner = owner.getName();
+        lastOwnerEndpoint = owner.getEndpoint();
       }
-      if (!lastOwner.isEmpty()) {
-        owners.add(lastOwner);
-      }
+      addLastOwner();
+    }
+  }
+
+  private synchronized void addLastOwner() {
+    if (!lastOwner.isEmpty()) {
+      owners.add(lastOwner);
+      ownerEndpoints.add(lastOwnerEndpoint);
     }
   }
 }

@@ -32,7 +32,7 @@ public record CheckReport(
   /** The limit of P4. */
   public static final Duration HEAL_LIMIT = Duration.ofSeconds(60);
 
-  private static final int PRINTED_VIOLATIONS = 5;
+  private static final int PRINTED_VIOLATIONS_PER_KIND = 5;
 
   /**
    * The effect of one fault.
@@ -42,39 +42,59 @@ public record CheckReport(
   public record FaultResult(
       FaultInterval fault, Duration longestOutage, Duration longestHealthyPause) {}
 
+  private static final class Counts {
+    long acknowledgedWriteCount;
+    long unknownWriteCount;
+    long rejectedWriteCount;
+    long readCount;
+    int rowCount;
+  }
+
   /** Runs every check. */
   public static CheckReport checkHistory(
       History history, Duration healLimit, Duration healthyPauseLimit) {
-    List<Operation> operations = history.getOperations();
     List<Violation> violations = new ArrayList<>(history.getViolations());
-    Map<String, List<Operation>> operationsByRow =
-        operations.stream().collect(groupingBy(Operation::row, TreeMap::new, toList()));
-    operationsByRow
-        .values()
-        .forEach(row -> LinearizabilityChecker.checkRow(row).ifPresent(violations::add));
     FencingChecker fencing = new FencingChecker(history.getListings());
-    violations.addAll(fencing.checkOperations(operations));
+    Counts counts = new Counts();
+    history.forEachPartition(
+        operations -> {
+          Map<String, List<Operation>> operationsByRow =
+              operations.stream().collect(groupingBy(Operation::row, TreeMap::new, toList()));
+          operationsByRow
+              .values()
+              .forEach(row -> LinearizabilityChecker.checkRow(row).ifPresent(violations::add));
+          violations.addAll(fencing.checkOperations(operations));
+          counts.rowCount += operationsByRow.size();
+          counts.acknowledgedWriteCount += countOperations(operations, false, Outcome.ACKNOWLEDGED);
+          counts.unknownWriteCount += countOperations(operations, false, Outcome.UNKNOWN);
+          counts.rejectedWriteCount += countOperations(operations, false, Outcome.REJECTED);
+          counts.readCount += countOperations(operations, true, Outcome.ACKNOWLEDGED);
+        });
     AvailabilityChecker availability =
         new AvailabilityChecker(history.getFaults(), history.getOutages());
     violations.addAll(availability.checkOutages(healLimit, healthyPauseLimit));
     return new CheckReport(
         violations,
-        countOperations(operations, false, Outcome.ACKNOWLEDGED),
-        countOperations(operations, false, Outcome.UNKNOWN),
-        countOperations(operations, false, Outcome.REJECTED),
-        countOperations(operations, true, Outcome.ACKNOWLEDGED),
-        operationsByRow.size(),
+        counts.acknowledgedWriteCount,
+        counts.unknownWriteCount,
+        counts.rejectedWriteCount,
+        counts.readCount,
+        counts.rowCount,
         fencing.getDeathCount(),
         availability.findLongestHealTime(),
         availability.summarizeFaults());
   }
 
-  /** Returns the totals and the first violations. */
+  /** Returns the first violations of each kind, the count of each kind, and the totals. */
   public String formatSummary() {
     StringBuilder text = new StringBuilder();
-    violations.stream()
-        .limit(PRINTED_VIOLATIONS)
+    Map<Violation.Kind, List<Violation>> violationsByKind =
+        violations.stream().collect(groupingBy(Violation::kind, TreeMap::new, toList()));
+    violationsByKind.values().stream()
+        .flatMap(group -> group.stream().limit(PRINTED_VIOLATIONS_PER_KIND))
         .forEach(violation -> text.append(violation).append('\n'));
+    violationsByKind.forEach(
+        (kind, group) -> text.append("kind=%s count=%d\n".formatted(kind, group.size())));
     return text.append(
             String.format(
                 "violations=%d faults=%d deaths=%d rows=%d acknowledged_writes=%d unknown_writes=%d"

@@ -1,6 +1,7 @@
 package io.froe.testing.history;
 
 import io.froe.protocol.ServerAddress;
+import io.froe.protocol.ServerList;
 import io.froe.protocol.ServerState;
 import io.froe.protocol.ServerStatus;
 import java.util.ArrayList;
@@ -35,6 +36,17 @@ final class FencingChecker {
         }
       }
     }
+  }
+
+  /** Returns {@code servers} without the fields that this class does not read. */
+  static ServerList retainCheckedFields(ServerList servers) {
+    ServerList.Builder result = ServerList.newBuilder();
+    result.getVersionBuilder().setTerm(servers.getVersion().getTerm());
+    for (ServerStatus server : servers.getServersList()) {
+      result.addServers(
+          ServerStatus.newBuilder().setAddress(server.getAddress()).setState(server.getState()));
+    }
+    return result.build();
   }
 
   int getDeathCount() {

@@ -6,7 +6,6 @@ import io.froe.client.ClientSettings;
 import io.froe.client.FroeClient;
 import io.froe.client.status.FroeException;
 import io.froe.protocol.AdminServiceGrpc;
-import io.froe.protocol.ServerList;
 import io.froe.protocol.ServerQuery;
 import io.froe.runtime.Cancellable;
 import io.froe.runtime.Environment;
@@ -286,17 +285,10 @@ public final class Workload implements AutoCloseable {
             .whenComplete(
                 (servers, failure) -> {
                   if (failure == null) {
-                    history.addListing(
-                        new ServerListing(startNanos, getNowNanos(), removeHeartbeats(servers)));
+                    history.addListing(new ServerListing(startNanos, getNowNanos(), servers));
                   }
                   int nextIndex = (endpointIndex + (failure == null ? 0 : 1)) % endpoints.size();
                   environment.schedule(options.probeInterval(), () -> listServers(nextIndex));
                 });
-  }
-
-  private static ServerList removeHeartbeats(ServerList servers) {
-    ServerList.Builder builder = servers.toBuilder();
-    builder.getServersBuilderList().forEach(server -> server.clearHeartbeat());
-    return builder.build();
   }
 }

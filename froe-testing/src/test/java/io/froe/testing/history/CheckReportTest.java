@@ -10,10 +10,13 @@ import com.google.bigtable.v2.Mutation;
 import com.google.bigtable.v2.Row;
 import io.froe.protocol.ServerList;
 import io.froe.protocol.ServerState;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class CheckReportTest {
   private static final long SECOND = 1_000_000_000;
@@ -83,12 +86,90 @@ class CheckReportTest {
         .withMessageContaining("copies of the register are 7 and 0");
   }
 
+  @Test
+  void summaryShowsEveryKindOfViolation() {
+    for (int index = 0; index < 100; index++) {
+      history.addViolation(Violation.Kind.UNEXPECTED_ERROR, "error");
+    }
+    history.addViolation(Violation.Kind.CLUSTER_FAILURE, "a server has ended");
+
+    assertThat(checkHistory(history).formatSummary())
+        .contains(
+            "CLUSTER_FAILURE: a server has ended",
+            "kind=UNEXPECTED_ERROR count=100",
+            "kind=CLUSTER_FAILURE count=1");
+  }
+
+  @Test
+  void keepsOneCopyOfListingsThatDifferInUncheckedFields() {
+    for (int index = 0; index < 2; index++) {
+      ServerList.Builder servers = ServerList.newBuilder();
+      servers.getVersionBuilder().setTerm(1).setIndex(index);
+      servers.addServersBuilder().setState(ServerState.LIVE).setIsConnected(index == 0);
+      history.addListing(new ServerListing(index, index + 1, servers.build()));
+    }
+
+    assertThat(history.getListings().get(1).servers())
+        .isSameAs(history.getListings().get(0).servers());
+  }
+
+  @Test
+  void spilledHistoryHasTheSameOperationsAndReport(@TempDir Path directory) throws IOException {
+    try (History spilled = new History()) {
+      spilled.spillOperations(directory, /* partitionSize= */ 1000);
+      for (int index = 0; index < 5000; index++) {
+        // The read of every hundredth row misses its write.
+        for (Operation operation : createPutAndRead(index + 1, /* isLost= */ index % 100 == 0)) {
+          history.addOperation(operation);
+          spilled.addOperation(operation);
+        }
+        if (index % 1000 == 0) {
+          assertThat(spilled.getOperations()).isEqualTo(history.getOperations());
+        }
+      }
+
+      assertThat(spilled.getOperations()).isEqualTo(history.getOperations());
+      spilled.forEachPartition(operations -> assertThat(operations).hasSizeLessThan(2000));
+      CheckReport report = checkHistory(spilled);
+      CheckReport expectedReport = checkHistory(history);
+      assertThat(report.violations())
+          .hasSize(50)
+          .containsExactlyInAnyOrderElementsOf(expectedReport.violations());
+      assertThat(report)
+          .usingRecursiveComparison()
+          .ignoringFields("violations")
+          .isEqualTo(expectedReport);
+    }
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  private static List<Operation> createPutAndRead(long id, boolean isLost) {
+    String row = "row-" + id;
+    Operation put =
+        new Operation(
+            id,
+            row,
+            OperationKind.PUT,
+            7,
+            1,
+            2,
+            ENDPOINT,
+            Outcome.ACKNOWLEDGED,
+            -1,
+            null,
+            new Operation.BatchPosition(id, 3));
+    RowState state = isLost ? new RowState(1, 2, 3, 4) : RowState.EMPTY.applyOperation(put);
+    return List.of(
+        put,
+        new Operation(0, row, OperationKind.READ, 0, 3, 4, "", Outcome.ACKNOWLEDGED, 0, state));
+  }
+
+  private static CheckReport checkHistory(History history) {
+    return CheckReport.checkHistory(history, CheckReport.HEAL_LIMIT, Duration.ofSeconds(10));
+  }
+
   private List<Violation.Kind> findViolationKinds() {
-    return CheckReport.checkHistory(history, CheckReport.HEAL_LIMIT, Duration.ofSeconds(10))
-        .violations()
-        .stream()
-        .map(Violation::kind)
-        .toList();
+    return checkHistory(history).violations().stream().map(Violation::kind).toList();
   }
 
   private void addFault(long endSeconds, boolean isTolerated) {
