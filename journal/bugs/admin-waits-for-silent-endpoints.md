@@ -4,10 +4,12 @@
 
 **Symptom.** With a silent rack at the start of `--endpoint`, an admin command failed after 30 s, although the other servers ran. `admin status` took 10 s for each silent endpoint, and `admin declare-lost` 4 s.
 
-**Cause.** `AdminClient` probed one endpoint at a time, for 2 s. That skips stopped processes quickly, but only 15 silent ones within the timeout.
+**Cause.** `AdminClient` probed one endpoint at a time, for 2 s. That skips stopped processes quickly, but only 15 silent ones within the timeout. The commands on tables checked that some endpoint listens, also in turn.
 
-**Fix.** After a slow failure, it sends a health check to all other endpoints at once, and continues at the next one that has responded. Servers answer that call themselves, so it adds no load to a slow coordinator. The order stays cyclic, since the fastest server may be one that reaches no coordinator.
+**Fix.** After a slow failure, it sends a health check to all other endpoints at once, and continues at the next one that has responded. Servers answer that call themselves, so it adds no load to a slow coordinator. The order stays cyclic, since the fastest server may be one that reaches no coordinator. The check for a listener is concurrent after the first endpoint.
 
-**Test.** `AdminClientTest.reachesARunningEndpointAfterManySilentOnes`. On real processes, behind 133 silent endpoints, `admin ranges` failed after 34 s before the fix, and now takes 7 s on busy cores. `admin status` takes 12 s.
+**Test.** `AdminClientTest.reachesARunningEndpointAfterManySilentOnes`, and `TableConnectionTest.findsAListeningEndpointWithoutWaitingForASilentOne`. On real processes, behind 133 silent endpoints, `admin ranges` failed after 34 s before the fix, and now takes 7 s on busy cores. `admin status` takes 12 s.
 
 **Cost.** Reasoned: after a slow failure, one connection to each endpoint, and up to 200 ms after the first response.
+
+**Limit.** `froe-client` picks its first servers at random, so the order does not matter to the commands on tables. With 133 of 136 endpoints silent, `count` and `table list` had not ended after 45 s.

@@ -16,12 +16,14 @@ import io.froe.protocol.GetRoutesResponse;
 import io.froe.protocol.RoutingServiceGrpc;
 import io.froe.protocol.TableDescriptor;
 import io.froe.runtime.Failures;
+import io.froe.runtime.process.DaemonThreads;
 import io.froe.runtime.process.Ports;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** A client and the table that a command names. Methods block. */
 public final class TableConnection implements AutoCloseable {
@@ -103,12 +105,33 @@ public final class TableConnection implements AutoCloseable {
   /** Connects to {@code endpoints} instead of those of {@code connection}. */
   public static FroeClient createClient(ConnectionOptions connection, List<String> endpoints)
       throws IOException {
-    if (endpoints.stream().map(HostAndPort::fromString).noneMatch(Ports::isListening)) {
+    if (!hasListeningEndpoint(
+        endpoints.stream().map(HostAndPort::fromString).toList(), Ports::isListening)) {
       throw new FroeException(
           Code.UNAVAILABLE, "cannot connect to " + String.join(", ", endpoints));
     }
     return FroeClient.create(endpoints, connection.readSettings())
         .withTimeout(connection.getTimeout(DEFAULT_TIMEOUT));
+  }
+
+  /** Checks all but the first concurrently, because each silent host takes a connection timeout. */
+  static boolean hasListeningEndpoint(
+      List<HostAndPort> endpoints, Predicate<HostAndPort> isListening) {
+    if (endpoints.stream().limit(1).anyMatch(isListening)) {
+      return true;
+    }
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    CompletableFuture<?>[] checks =
+        endpoints.stream()
+            .skip(1)
+            .map(
+                endpoint ->
+                    CompletableFuture.supplyAsync(
+                        () -> isListening.test(endpoint) && result.complete(true),
+                        task -> DaemonThreads.startThread("froe-connection-check", task)))
+            .toArray(CompletableFuture<?>[]::new);
+    CompletableFuture.anyOf(result, CompletableFuture.allOf(checks)).join();
+    return result.isDone();
   }
 
   public FroeClient getClient() {
