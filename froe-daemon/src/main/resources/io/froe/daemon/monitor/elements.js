@@ -99,7 +99,7 @@ export function formatSize(value) {
 }
 
 export function formatTime(micros) {
-  return new Date(micros / 1000).toLocaleString("sv-SE");
+  return new Date(micros / 1000).toLocaleString("sv-SE", { timeZoneName: "shortOffset" });
 }
 
 export function formatSeconds(micros) {

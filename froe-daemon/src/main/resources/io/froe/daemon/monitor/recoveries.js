@@ -16,7 +16,10 @@ export async function renderRecoveries() {
   recoveries.sort((first, second) => isHealed(first) - isHealed(second) || getStartMicros(second) - getStartMicros(first));
   const knownIncarnations = new Set((listedRecoveries ?? recoveries).map((recovery) => recovery.server.incarnation));
   listedRecoveries = recoveries;
-  if (selection.recovery && recoveries.some((recovery) => !knownIncarnations.has(recovery.server.incarnation))) changeSelection({ recovery: undefined });
+  if (recoveries.some((recovery) => !knownIncarnations.has(recovery.server.incarnation))) {
+    if (selection.recovery) changeSelection({ recovery: undefined });
+    document.getElementById("recoveries").scrollTop = 0;
+  }
   const headings = ["Server", "Start", "Reason", "Last phase", "Log", "Left to split", "Tasks done", "Ranges serving", "Healed in"];
   renderInto(
     "recoveries",

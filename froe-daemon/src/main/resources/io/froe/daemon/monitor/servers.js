@@ -14,7 +14,7 @@ export function renderSummary(status, servers) {
     createFigure(formatCount(status.liveServerCount), "live servers"),
     createFigure(
       `${formatCount(status.servingRangeCount)} of ${formatCount(status.rangeCount)}`,
-      "ranges open",
+      "ranges serving",
       status.servingRangeCount < status.rangeCount ? "RECOVERING" : "",
     ),
     createFigure(formatCount(sumValues((server) => server.operationsPerSecond)), "operations/s"),

@@ -12,6 +12,7 @@ import { renderVersions } from "./versions.js";
 
 const POLL_MILLIS = 1000;
 const TABLE_POLL_MILLIS = 3000;
+const HIDDEN_POLL_MILLIS = 60_000;
 const MAX_CURRENT_AGE_MILLIS = 4000;
 const MAX_ALTERNATIVE_PAGES = 3;
 const MEANINGS = {
@@ -25,6 +26,8 @@ const MEANINGS = {
 // The last value of each poll, the time at which it arrived, and the error of a later attempt.
 const verdict = {};
 const details = {};
+// Also known in a hidden tab, which needs their pages once its node is gone.
+const servers = {};
 let tablesMillis = 0;
 
 async function refreshState(state, fetchValue) {
@@ -40,14 +43,24 @@ function refreshVerdict() {
   return refreshState(verdict, () => callApi("GetVerdict"));
 }
 
+async function refreshServers() {
+  Object.assign(servers, { value: (await callApi("ListServers")).servers, timeMillis: Date.now() });
+}
+
 async function refreshDetails() {
-  if (document.hidden) return;
+  const status = verdict.error ? undefined : verdict.value?.coordinator;
+  if (!status) {
+    details.error = undefined;
+    return;
+  }
+  if (document.hidden) {
+    if (Date.now() - (servers.timeMillis ?? 0) >= HIDDEN_POLL_MILLIS) await refreshServers().catch(() => {});
+    return;
+  }
   await refreshState(details, async () => {
-    const status = verdict.value?.coordinator;
-    if (verdict.error || !status) throw new Error(verdict.error ?? "no coordinator is active");
-    const { servers } = await callApi("ListServers");
-    renderSummary(status, servers);
-    renderRacks(servers);
+    await refreshServers();
+    renderSummary(status, servers.value);
+    renderRacks(servers.value);
     renderRollups(verdict.value.rollups);
     if (Date.now() - tablesMillis >= TABLE_POLL_MILLIS) {
       const { tables } = await callApi("ListTableUsage");
@@ -61,7 +74,7 @@ async function refreshDetails() {
     await renderUnavailableRanges(status);
     await renderRecoveries();
     await renderSelection();
-    return servers;
+    return status;
   });
 }
 
@@ -87,9 +100,12 @@ function renderStates() {
     createElement("h2", {}, createElement("span", {}, level.toLowerCase()), " ", createElement("small", {}, MEANINGS[level])),
     ...(isKnown ? describeVerdict(verdict.value) : describeSilentNode()),
   );
-  document.querySelector("main").className = isStale(details) ? "stale" : "";
+  // Derived from the verdict that is shown, so that the two cannot contradict each other.
+  const verdictError = verdict.error ?? (verdict.value && !verdict.value.coordinator ? "no coordinator is active" : undefined);
+  const areDetailsStale = verdictError !== undefined || isStale(details);
+  document.querySelector("main").className = areDetailsStale ? "stale" : "";
   const statement = details.value ? `The figures below are ${formatAge(details)} old` : "No figures are available";
-  renderInto("notice", ...(isStale(details) ? [new Text(`${statement}: ${details.error ?? "their refresh is unanswered"}.`)] : []));
+  renderInto("notice", ...(areDetailsStale ? [new Text(`${statement}: ${verdictError ?? details.error ?? "their refresh is unanswered"}.`)] : []));
 }
 
 function describeVerdict({ problems, coordinator, coordinatorEndpoint, source }) {
@@ -101,7 +117,7 @@ function describeVerdict({ problems, coordinator, coordinatorEndpoint, source })
 
 function describeSilentNode() {
   const lastVerdict = verdict.value ? ` Its last verdict, ${formatAge(verdict)} ago, was ${verdict.value.level.toLowerCase()}.` : "";
-  const links = (details.value ?? [])
+  const links = (servers.value ?? [])
     .filter((server) => server.state === "LIVE")
     .map((server) => createPageLink(server.address.name, server.address.endpoint))
     .filter((link) => link.host !== location.host)

@@ -22,9 +22,11 @@ function describeVersion({ clusterVersion, newestVersion, blockers }) {
   return `Cluster version ${clusterVersion}; any node can still go back. Next step: ${nextStep}`;
 }
 
-function formatVersions({ supportedVersions }) {
+// A DataNode is not asked itself, and the NameNode lists a dead one for a minute.
+function formatVersions({ role, supportedVersions }) {
   if (!supportedVersions) return "unreachable";
-  return [...new Set([supportedVersions.min, supportedVersions.max])].join("-");
+  const versions = [...new Set([supportedVersions.min, supportedVersions.max])].join("-");
+  return role === "datanode" ? `${versions} when last registered` : versions;
 }
 
 function formatNames(members) {
