@@ -34,6 +34,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -94,6 +95,10 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
   private final Map<String, Long> incarnationsByExitToken = new ConcurrentHashMap<>();
 
   private final List<LongConsumer> killListeners = new ArrayList<>();
+
+  /** Belongs to the trial's task while {@link #isWritingTrialFile}. */
+  private final Queue<Set<String>> failedTrialPipelines = TrialLogFile.createPipelineQueue();
+
   private List<NodeHealth> statuses = List.of();
   private List<NodeHealth> publishedStatuses = List.of();
   private Set<Long> evictedIncarnations = Set.of();
@@ -360,7 +365,11 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
   }
 
   private void startTrialFile() {
-    if (!view.needsTrialFile() || isWritingTrialFile) {
+    if (isWritingTrialFile) {
+      return;
+    }
+    if (!view.needsTrialFile()) {
+      failedTrialPipelines.clear();
       return;
     }
     isWritingTrialFile = true;
@@ -379,7 +388,11 @@ public final class HealthMonitor implements CatalogListener, SessionListener {
             context.storeExecutor,
             () ->
                 TrialLogFile.tryWriteFile(
-                    environment, context.fileStore, context.settings, stalledHosts))
+                    environment,
+                    context.fileStore,
+                    context.settings,
+                    stalledHosts,
+                    failedTrialPipelines))
         .thenAcceptAsync(
             isSynced -> {
               isWritingTrialFile = false;

@@ -51,7 +51,7 @@ final class LogFileSupplier {
   /** Bounds the threads that are blocked in syncs of abandoned files. */
   private static final int MAX_ABANDONED_SYNC_COUNT = 8;
 
-  private static final int MAX_FAILED_PIPELINE_COUNT = 12;
+  static final int MAX_FAILED_PIPELINE_COUNT = 12;
 
   /** The NameNode calls within the first sync of an HDFS file, which cannot be timed apart. */
   private static final int HDFS_HEADER_CALL_COUNT = 3;
@@ -434,7 +434,7 @@ final class LogFileSupplier {
    * Returns the fewest nodes whose faults explain all failures, or else the last pipeline. If only
    * that were avoided, the rack preference could select its faulty node in every attempt.
    */
-  private static Set<String> findSuspects(Queue<Set<String>> failedPipelines) {
+  static Set<String> findSuspects(Queue<Set<String>> failedPipelines) {
     Set<String> nodes = ImmutableSet.copyOf(Iterables.concat(failedPipelines));
     int maxCount =
         failedPipelines.size() == 1 ? 0 : Math.min(nodes.size(), FileStore.REPLICA_COUNT - 1);

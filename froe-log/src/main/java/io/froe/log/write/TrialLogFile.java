@@ -1,5 +1,6 @@
 package io.froe.log.write;
 
+import com.google.common.collect.EvictingQueue;
 import com.google.common.collect.Maps;
 import io.froe.log.LogFileNames;
 import io.froe.log.LogOutputs;
@@ -10,7 +11,9 @@ import io.froe.runtime.filestore.LogStore;
 import io.froe.runtime.filestore.StorePaths;
 import io.froe.runtime.filestore.WritableFile;
 import java.io.IOException;
+import java.util.Queue;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,18 +27,38 @@ public final class TrialLogFile {
 
   private TrialLogFile() {}
 
+  /** Returns a bounded queue for the {@code failedPipelines} of a series of trials. */
+  public static Queue<Set<String>> createPipelineQueue() {
+    return EvictingQueue.create(LogFileSupplier.MAX_FAILED_PIPELINE_COUNT);
+  }
+
   /**
    * Returns whether a temporary file with the block size of a log file could be synced. Blocks.
    *
    * @param avoidedHosts hosts whose storage nodes are left out where enough others exist
+   * @param failedPipelines the nodes of earlier failed trials, whose suspects are left out too. A
+   *     failure adds to it
    */
   public static boolean tryWriteFile(
-      Environment environment, LogStore fileStore, Settings settings, Set<String> avoidedHosts) {
+      Environment environment,
+      LogStore fileStore,
+      Settings settings,
+      Set<String> avoidedHosts,
+      Queue<Set<String>> failedPipelines) {
     try {
       Set<String> avoidedNodes =
-          Maps.filterValues(fileStore.listStorageNodes(), avoidedHosts::contains).keySet();
+          new TreeSet<>(
+              Maps.filterValues(fileStore.listStorageNodes(), avoidedHosts::contains).keySet());
+      if (!failedPipelines.isEmpty()) {
+        avoidedNodes.addAll(LogFileSupplier.findSuspects(failedPipelines));
+      }
       return tryWriteFile(
-          environment, fileStore, settings, /* isForCatalog= */ false, avoidedNodes, nodes -> {});
+          environment,
+          fileStore,
+          settings,
+          /* isForCatalog= */ false,
+          avoidedNodes,
+          failedPipelines::add);
     } catch (IOException e) {
       logger.warn("Cannot list the storage nodes for a new log file: {}", e.toString());
       return false;

@@ -295,7 +295,11 @@ class LogWriterTest {
               process.createExecutor("trial", 1),
               () ->
                   TrialLogFile.tryWriteFile(
-                      process, other.hdfs.connect(process), other.settings, hosts));
+                      process,
+                      other.hdfs.connect(process),
+                      other.settings,
+                      hosts,
+                      TrialLogFile.createPipelineQueue()));
 
       // A segment on all four nodes keeps its quorum, after a wait for the stalled replica.
       assertThat(other.simulation.await(trial))

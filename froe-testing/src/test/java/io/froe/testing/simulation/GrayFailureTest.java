@@ -98,6 +98,29 @@ final class GrayFailureTest {
     }
   }
 
+  /** The rack preference would put each of the coordinator's trial files on a refusing DataNode. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 6})
+  void fencesAStalledServerWhileTheDataNodesOfARackRefuseSegments(int dataNodeCount)
+      throws IOException {
+    try (LoadedCluster load =
+        new LoadedCluster(
+            SimulatedCluster.createBuilder(SEED).putSetting("log.segment-replicas", "3"),
+            3,
+            dataNodeCount)) {
+      load.cluster.getHdfs().getNodes().stream()
+          .filter(node -> node.getRackIndex() == 1)
+          .forEach(node -> node.getSegmentDisk().setFreeBytes(0));
+      Runnable repair = load.faults.cutNameNode(VICTIM);
+
+      load.runSeconds(60);
+
+      long fenceCount = load.countVerdicts("fence.log-stalled");
+      repair.run();
+      assertThat(fenceCount).isPositive();
+    }
+  }
+
   @Test
   void serversFindNewCoordinatorWithoutTheLockService() throws IOException {
     try (LoadedCluster load = new LoadedCluster(SEED, 4, 6)) {
