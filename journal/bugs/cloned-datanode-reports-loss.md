@@ -37,3 +37,9 @@
 **Test.** `DiskFingerprintTest.includesOnlyTheMacAddressOfADevice`.
 
 **Cost.** A clone in another container counts as a rollback if it has its source's host, device, path and IP address.
+
+## An old image on other hardware
+
+**Open.** It counts as a clone, so the seal waits for `admin declare-lost`. No fix is safe: its disk, address and records in HDFS equal those of the clone in `cloneReportsNoLossAtTheLastAddressOfItsSource`, whose stopped source still has the replicas. Only the operator knows whether the source exists.
+
+**Test.** `DataNodeChangesIT.reportsTheLossInARollbackOnAnotherDevice`, expected to fail.

@@ -18,3 +18,5 @@ Two more causes showed in the tests, and also affected disks that only Froe had 
 **Cost.** 16 MB of each volume. Earlier releases ignore the file.
 
 **Limit.** A program that is still writing can take the released space first. A disk that fills within 10 s of its DataNode's first start has no such file.
+
+**Open.** With no free byte, no record can be made durable, and a file that is deleted before its record leaves a catalog that names it after the next takeover. A larger or second reserve goes to the same writer. Only an overwrite of preallocated blocks would be safe from it, which needs another segment format. `FileStoreWaitTest.deletesATableWhileAllDisksAreFull` is expected to fail.

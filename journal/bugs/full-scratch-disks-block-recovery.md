@@ -11,3 +11,5 @@
 **Test.** `SplitFaultTest.recoversWhileEveryScratchDiskIsFull`.
 
 **Cost.** Reasoned: each owner reads such a span whole, and streams one span at a time. `FailedAttempt` and `TaskOutput` each have a new field. Workers set them only after finalization, so until then such a recovery still waits for space.
+
+**Open.** Before finalization an owner may run the previous release, which ignores `needs_local_split`, and so would not split that span itself. `SplitFaultTest.recoversBeforeFinalizationWhileEveryScratchDiskIsFull` is expected to fail.

@@ -15,3 +15,5 @@ Slower growth of the limits would keep ranges closed for longer, and was not bui
 **Test.** `StaggeredStartTest.spreadsRangesOverServersThatReturnDuringAMinute`, which takes `-Dfroe.scale.servers` and `-Dfroe.scale.ranges`.
 
 **Cost.** Reasoned: up to 1.6% of a server's ranges close at once for a move, and their flushes load the NameNode sooner.
+
+**Open.** `StaggeredStartTest.spreadsTensOfThousandsOfRangesOverServersThatReturnLate` has 30,000 ranges and 30 s, and is expected to fail. With 600 moves in a round it passed. That was not kept: 1,100 moves a second exceed the files that a NameNode creates, which the test's stub servers do not simulate, and servers then refuse writes.

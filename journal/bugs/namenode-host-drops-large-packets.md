@@ -17,3 +17,5 @@ The first version did not heal on real processes. The successor waited for a seg
 **Cost.** 20 KB a second for each pair of NameNode and JournalNode, one extension call and one field of `HeartbeatCount`. Reasoned: a start or a failover fails, and is repeated, if every JournalNode stalls for 2 s in the read of one segment.
 
 **Limit.** A loss of large packets only between the NameNode and the workers is not detected. The probe of the standby coordinator has small packets too. A coordinator with the fault yields only once [its log or mirror stalls](stalled-coordinator-keeps-election.md), or [most servers miss its messages](coordinator-host-drops-large-packets.md).
+
+**Open.** Neither NameNode has evidence of a fault on the workers' links. A failover on the workers' evidence needs a new report and a majority rule, since one worker's own link looks the same, and was not built. `HdfsMetadataFaultsIT.servesAWorkerThatGetsNoLargeResponseOfTheActiveNameNode` is expected to fail. It has the fault on one client's link, and none on the DataNodes'.

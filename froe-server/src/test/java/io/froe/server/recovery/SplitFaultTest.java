@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Failures of workers, owners, coordinators and messages during a split. */
 class SplitFaultTest extends RecoveryTestBase {
@@ -145,6 +146,22 @@ class SplitFaultTest extends RecoveryTestBase {
   @Test
   void recoversWhileEveryScratchDiskIsFull() throws IOException {
     startCluster(SCRATCH_ONLY);
+
+    verifyRecoveryWithFullScratchDisks();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/full-scratch-disks-block-recovery.md",
+      withExceptions = AssertionError.class)
+  void recoversBeforeFinalizationWhileEveryScratchDiskIsFull() throws IOException {
+    startCluster(SCRATCH_ONLY);
+    cluster.servers.forEach(server -> server.process.resetClusterVersion());
+
+    verifyRecoveryWithFullScratchDisks();
+  }
+
+  private void verifyRecoveryWithFullScratchDisks() throws IOException {
     cluster.servers.forEach(server -> server.scratchStore.setFull(true));
 
     startRecovery();

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All servers fail, and return at different times. All times are simulated. */
 final class StaggeredStartTest {
@@ -79,8 +80,23 @@ final class StaggeredStartTest {
   @Test
   @Tag("full")
   void spreadsRangesOverServersThatReturnDuringAMinute() {
-    int serverCount = Integer.getInteger("froe.scale.servers", 6);
-    int rangeCount = Integer.getInteger("froe.scale.ranges", 9000);
+    verifySpreadAfterRestart(
+        Integer.getInteger("froe.scale.servers", 6),
+        Integer.getInteger("froe.scale.ranges", 9000),
+        /* maxSeconds= */ 90);
+  }
+
+  /** 80,000 ranges in 90 s, at about a third of the size. The moves of a round are the limit. */
+  @Test
+  @Tag("full")
+  @ExpectedToFail(
+      value = "journal/bugs/late-servers-stay-empty.md",
+      withExceptions = AssertionError.class)
+  void spreadsTensOfThousandsOfRangesOverServersThatReturnLate() {
+    verifySpreadAfterRestart(/* serverCount= */ 20, /* rangeCount= */ 30_000, /* maxSeconds= */ 30);
+  }
+
+  private void verifySpreadAfterRestart(int serverCount, int rangeCount, int maxSeconds) {
     cluster = ControlPlane.startCluster(4, serverCount, rangeCount, Map.of());
     cluster.getRunningServers().forEach(server -> getProcess(server).crash());
     int[] startSeconds = new Random(serverCount).ints(serverCount, 0, 60).toArray();
@@ -95,7 +111,7 @@ final class StaggeredStartTest {
     }
 
     assertThat(listUnavailableRanges(1000)).hasSizeLessThan(1000);
-    cluster.runSeconds(90);
+    cluster.runSeconds(maxSeconds);
     assertThat(listRangeCounts())
         .hasSize(serverCount)
         .allMatch(count -> count < 1.25 * rangeCount / serverCount);

@@ -17,10 +17,12 @@ import io.froe.cli.cluster.Node;
 import io.froe.daemon.config.ConfigFiles;
 import io.froe.daemon.config.Role;
 import io.froe.hdfs.client.HdfsDefaults;
+import io.froe.hdfs.client.HdfsFileStore;
 import io.froe.hdfs.client.HdfsSettings;
 import io.froe.hdfs.datanode.DiskRollbackGuard;
 import io.froe.log.LogOutputs;
 import io.froe.log.format.Chunks;
+import io.froe.runtime.Environment;
 import io.froe.runtime.RuntimeSettings;
 import io.froe.runtime.filestore.Quorum;
 import io.froe.runtime.filestore.WritableFile;
@@ -51,6 +53,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
@@ -92,6 +95,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults of NameNodes, JournalNodes and ZooKeeper, on one highly available HDFS. */
 @Tag("full")
@@ -650,6 +654,37 @@ class HdfsMetadataFaultsIT {
     Node active = TestClusters.awaitActiveNameNode(hdfs.cluster);
 
     assertThat(isReplacedWithoutLargeResponses(active)).isFalse();
+  }
+
+  /** Only the worker's connection to the active NameNode has the fault. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/namenode-host-drops-large-packets.md",
+      withExceptions = AssertionError.class)
+  void servesAWorkerThatGetsNoLargeResponseOfTheActiveNameNode() throws Exception {
+    Node active = TestClusters.awaitActiveNameNode(hdfs.cluster);
+    for (int index = 0; index < 50; index++) {
+      hdfs.store.createDirectories("/large/" + index);
+    }
+    String endpoints = joinEndpoints(hdfs.cluster.getNodes(Role.NAMENODE), active.port());
+    try (SmallPacketProxy proxy = new SmallPacketProxy(OTHER_HOST, active.host(), active.port());
+        HdfsFileStore store =
+            HdfsFileStore.connect(hdfs.settings.withValue(HdfsSettings.NAMENODES, endpoints))) {
+      checkState(store.exists("/large"));
+
+      CompletableFuture<?> listing =
+          Environment.submitTask(
+              hdfs.environment.createExecutor("list", 1), () -> store.listDirectory("/large"));
+      boolean hasProgressed =
+          Polling.pollUntil(
+              Duration.ofSeconds(20),
+              () ->
+                  (listing.isDone() && !listing.isCompletedExceptionally())
+                      || !hdfs.cluster.isRunning(active.name()));
+      proxy.setFaultEnabled(false);
+
+      assertThat(hasProgressed).isTrue();
+    }
   }
 
   private static boolean isReplacedWithoutLargeResponses(Node active) throws Exception {

@@ -40,6 +40,15 @@ final class FileStoreWaitTest {
     verifyDeletionAfterTakeoverOnFullDisks(/* freedBytes= */ 16 << 20);
   }
 
+  /** Another program has also taken the space that the reserve has released. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/full-disks-block-deletion.md",
+      withExceptions = AssertionError.class)
+  void deletesATableWhileAllDisksAreFull() throws IOException {
+    verifyDeletionAfterTakeoverOnFullDisks(/* freedBytes= */ 0);
+  }
+
   /** An HDFS file would need room for a whole block, which a full disk lacks. */
   @Test
   void startsTheCatalogsLogWithASegmentAfterARestart() throws IOException {

@@ -102,6 +102,7 @@ class SilentRackTest {
               .filter(name -> cluster.getRackIndex(name) != rackIndex)
               .findFirst()
               .orElseThrow();
+      SimulatedProcess process = cluster.getProcess(server);
       Cancellable fault =
           cluster
               .getNetwork()
@@ -121,6 +122,28 @@ class SilentRackTest {
       simulation.runFor(Duration.ofSeconds(20));
 
       assertThat(loaded.countVerdicts("fence")).isEqualTo(2);
+      assertThat(process.isAlive()).isTrue();
+      cluster.getLockService().setAvailable(true);
+    }
+  }
+
+  @Test
+  void keepsAServerWhoseLinkToTheSuccessorOpensLateWhileZooKeeperHasNoLeader() throws IOException {
+    try (LoadedCluster loaded = startWithFailover(3)) {
+      SimulatedCluster cluster = loaded.cluster;
+      String server = cluster.getServerNames().get(0);
+      SimulatedProcess active = cluster.awaitActiveCoordinator();
+      cluster.getLockService().setAvailable(false);
+      cluster.getCoordinatorNames().forEach(name -> cluster.setLinkOpen(name, server, false));
+      cluster.setNodeIsolated(active.getName(), true);
+      cluster.getSimulation().runFor(Duration.ofSeconds(6));
+
+      cluster.getCoordinatorNames().stream()
+          .filter(name -> !name.equals(active.getName()))
+          .forEach(name -> cluster.setLinkOpen(name, server, true));
+      cluster.getSimulation().runFor(Duration.ofSeconds(20));
+
+      assertThat(loaded.countVerdicts("fence")).isZero();
       cluster.getLockService().setAvailable(true);
     }
   }
