@@ -6,10 +6,10 @@
 
 **Cause.** The owner took each new token before an applied one for the retry of a refused entry. That holds only if all attempts have the same batch.
 
-**Fix.** A token of the API needs evidence of an earlier attempt. Either its `start_time` is not after that of the applied entry, as in every batch of Froe's interceptor and packages, or this server remembers its refusal among the last 4,096.
+**Fix.** A token of the API needs evidence of an earlier attempt. Either its `start_time` is not after that of the applied entry, as in every batch of Froe's interceptor and packages, or its range has [logged its refusal](retried-batch-is-reversed.md).
 
 **Test.** `BatchOrderTest.appliesANewTokenBeforeARepeatedOne` and `appliesNoEntryBehindALaterOneWithTheSameStartTime`.
 
-**Cost.** Reasoned: about 300 KB for each server, at most.
+**Cost.** That of the logged refusal.
 
-**Limits.** Without a `start_time`, a refused entry's retry can follow the later ones after a change of the owner. A new entry is still refused if the repeated one has the same or a later `start_time`.
+**Limits.** A new entry is still refused if the repeated one has the same or a later `start_time`.

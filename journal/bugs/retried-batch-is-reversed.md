@@ -16,7 +16,13 @@ Sorting each response in the server was rejected: it misses statuses in differen
 
 Rejecting a refused entry's successors until the sender knows of it was rejected by reasoning. It costs a round trip for each refusal, and Google's clients do not tell what they have received.
 
-**Open.** The lookup covers one request. A retry by one of Google's clients can have over 1 MiB of the row's entries between the two, or have no tokens, or [tokens without a start time](new-token-before-repeat-refused.md) and either a new owner or 4,096 later refusals on the server, which evict theirs from `RefusedTokens`. A larger set would only move that limit. `appliesNoRefusedEntryBehindALaterOneInAnotherRequest` and `appliesNoRefusedEntryBehindALaterOneAfterManyOtherRefusals` are expected to fail.
+**A forgotten refusal.** A caller's token without a start time [needs evidence of its earlier attempt](new-token-before-repeat-refused.md). That was a set of 4,096 refusals in the server's memory, so an independent check reversed rows with one batch of 5,000 refusals, and a new owner had no evidence at all.
+
+The owner now logs the refusal before the row's next entry, as an edit without mutations whose token is derived from the refused one. Whoever has the later entry's token therefore has the refusal, for the same window. Conditional writes already log such edits, so no format changes. If the range cannot log it now, the entry and its followers get that retryable rejection. A request whose start times prove the order, as with Froe's interceptor and packages, logs none.
+
+The tests are `appliesNoRefusedEntryBehindALaterOneAtANewOwner` and `appliesNoRefusedEntryBehindALaterOneAfterManyOtherRefusals`. The reasoned cost: such a refusal takes the log record and the token memory of a write, and a new token with a follower needs one more lookup.
+
+**Open.** The lookup covers one request. A retry by one of Google's clients can have over 1 MiB of the row's entries between the two, or have no tokens. The owner then receives the same request as from a program that sees the refusal, creates the family, and repeats that entry alone, which must succeed. Telling them apart needs a forwarder that sends the followers' tokens along, which is a change of the protocol. `appliesNoRefusedEntryBehindALaterOneInAnotherRequest` is expected to fail.
 
 **Test.** `BatchOrderTest.keepsTheOrderInTheRetryOfAnExpiredBatch`, `reportsTheEntriesOfAnEndedCallInTheirOrder` and `reportsNoRetryableStatusBeforeAnAppliedEntry`, and `WriteCallTest`.
 

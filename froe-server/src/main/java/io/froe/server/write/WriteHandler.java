@@ -51,7 +51,6 @@ public final class WriteHandler {
   private final RoutingTable routingTable;
   private final BackPressure backPressure;
   private final DropLimiter dropLimiter;
-  private final RefusedTokens refusedTokens = new RefusedTokens();
 
   public WriteHandler(
       Environment environment,
@@ -73,7 +72,6 @@ public final class WriteHandler {
         new WriteRowsHandler(
             host,
             scheduler,
-            refusedTokens,
             request.getEntriesCount(),
             environment.getWallMicros(),
             readValidity(request.getValidity(), () -> false));

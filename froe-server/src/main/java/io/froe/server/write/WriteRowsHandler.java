@@ -72,7 +72,6 @@ final class WriteRowsHandler {
 
   private final RangeHost host;
   private final RequestScheduler scheduler;
-  private final RefusedTokens refusedTokens;
   private final int entryCount;
   private final long nowMicros;
   private final RequestValidity validity;
@@ -94,17 +93,17 @@ final class WriteRowsHandler {
   /** Null unless a follower of the last entry must wait for this {@link PendingEntry#admission}. */
   private @Nullable CompletableFuture<@Nullable Rejection> pendingAdmission;
 
+  private boolean hasLoggedRefusal;
+
   WriteRowsHandler(
       RangeHost host,
       RequestScheduler scheduler,
-      RefusedTokens refusedTokens,
       int entryCount,
       long nowMicros,
       RequestValidity validity) {
     this.validity = validity;
     this.host = host;
     this.scheduler = scheduler;
-    this.refusedTokens = refusedTokens;
     this.entryCount = entryCount;
     this.nowMicros = nowMicros;
   }
@@ -165,6 +164,7 @@ final class WriteRowsHandler {
     TokenRun run = TokenRun.getDefaultInstance();
     int runStartIndex = 0;
     int followerCount = 0;
+    boolean logsRefusals = !hasOrderedStartTimes(request);
     CompactCellReader cells = new CompactCellReader(request.getCompactCells());
     for (int index = 0; index < entryCount; index++) {
       if (index - runStartIndex == run.getEpochsCount() && runs.hasNext()) {
@@ -202,17 +202,22 @@ final class WriteRowsHandler {
         rejection = APPLIED_SUCCESSOR;
       }
       if (rejection != null) {
+        if (logsRefusals
+            && rejection.getReason() == Rejection.Reason.PERMANENT
+            && followerCount < request.getFollowerIndexesCount()
+            && request.getFollowerIndexes(followerCount) == index + 1) {
+          rejection = logRefusal(batch, table, request.getEntries(index), attempt, rejection);
+        }
         if (rejection.getReason() != Rejection.Reason.PERMANENT) {
           followerRejection = rejection;
-        } else if (followerCount < request.getFollowerIndexesCount()
-            && request.getFollowerIndexes(followerCount) == index + 1) {
-          refusedTokens.addEntry(request.getEntries(index));
         }
         rejectEntry(index, rejection);
       }
     }
     if (isRejectedByIndex.cardinality() == entryCount) {
-      return confirmRejections();
+      return hasLoggedRefusal
+          ? batch.commit().exceptionally(failure -> null).thenCompose(unused -> confirmRejections())
+          : confirmRejections();
     }
     return awaitRetries(batch.commit())
         .handle(
@@ -220,6 +225,56 @@ final class WriteRowsHandler {
                 failure == null
                     ? createResponse()
                     : rejectRemainingEntries(Rejections.convertLateFailure(failure)));
+  }
+
+  /** Returns whether {@link #hasEarlierAttempt} holds for each pair of entries of a row. */
+  private static boolean hasOrderedStartTimes(WriteRowsRequest request) {
+    for (int follower = 0; follower < request.getFollowerIndexesCount(); follower++) {
+      int index = request.getFollowerIndexes(follower);
+      if (index < 1 || index >= request.getEntriesCount()) {
+        return false;
+      }
+      long startMicros = WriteTokens.getStartMicros(request.getEntries(index - 1));
+      if (startMicros == 0 || startMicros > WriteTokens.getStartMicros(request.getEntries(index))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Logs the permanent {@code refusal} of an entry with a caller's token before the row's next
+   * entry, so that each owner that knows the later token knows the refusal too.
+   *
+   * @return {@code refusal}, or a retryable rejection if the range cannot log it now
+   */
+  private Rejection logRefusal(
+      MultiRangeWriter batch,
+      TableSchema table,
+      MutateRowsRequest.Entry entry,
+      WriteAttempt attempt,
+      Rejection refusal) {
+    Rejection rejection;
+    try {
+      WriteToken token = selectToken(table, entry, /* clientToken= */ null);
+      if (token == null || token.isRetryMark()) {
+        return refusal;
+      }
+      Range range = host.findRange(table.getTableId(), entry.getRowKey());
+      if (range == null) {
+        return Rejections.WRONG_OWNER;
+      }
+      WriteOutcome outcome =
+          batch.addToken(range, entry.getRowKey(), token.createRefusalToken(), attempt);
+      if (outcome == WriteOutcome.ACCEPTED) {
+        hasLoggedRefusal = true;
+        return refusal;
+      }
+      rejection = Rejections.convertOutcome(outcome, range.getState());
+    } catch (InvalidRequestException | RuntimeException e) {
+      rejection = convertRefusal(entry, e);
+    }
+    return rejection.getReason() == Rejection.Reason.PERMANENT ? refusal : rejection;
   }
 
   /** Returns the response in which every entry that has no rejection yet has this one. */
@@ -256,6 +311,7 @@ final class WriteRowsHandler {
     Set<Integer> followerIndexes = new HashSet<>(request.getFollowerIndexesList());
     Set<WriteToken> appliedTokens = new HashSet<>();
     BitSet isNewByIndex = new BitSet(0);
+    BitSet isRefusedByIndex = new BitSet(0);
     for (int index = 0; index < entryCount; index++) {
       if (!followerIndexes.contains(index)) {
         isNewByIndex.clear();
@@ -282,6 +338,11 @@ final class WriteRowsHandler {
       boolean isApplied;
       try {
         isApplied = range.hasAppliedToken(token);
+        if (!isApplied
+            && !entry.getIdempotency().getToken().isEmpty()
+            && followerIndexes.contains(index + 1)) {
+          isRefusedByIndex.set(index, range.hasAppliedToken(token.createRefusalToken()));
+        }
       } catch (RangeUnavailableException e) {
         lookupRejectionsByIndex.put(
             firstUndecidedIndex, Rejections.convertException(e, /* isWrite= */ true));
@@ -291,7 +352,10 @@ final class WriteRowsHandler {
         isNewByIndex.set(index);
       } else if (appliedTokens.add(token)) {
         isNewByIndex.stream()
-            .filter(newIndex -> hasEarlierAttempt(request.getEntries(newIndex), entry))
+            .filter(
+                newIndex ->
+                    isRefusedByIndex.get(newIndex)
+                        || hasEarlierAttempt(request.getEntries(newIndex), entry))
             .forEach(isSupersededByIndex::set);
         isNewByIndex.clear();
       }
@@ -300,14 +364,13 @@ final class WriteRowsHandler {
   }
 
   /** Returns whether {@code entry} is known not to be newer than {@code appliedEntry}. */
-  private boolean hasEarlierAttempt(
+  private static boolean hasEarlierAttempt(
       MutateRowsRequest.Entry entry, MutateRowsRequest.Entry appliedEntry) {
     if (entry.getIdempotency().getToken().isEmpty()) {
       return true;
     }
     long startMicros = WriteTokens.getStartMicros(entry);
-    return (startMicros != 0 && startMicros <= WriteTokens.getStartMicros(appliedEntry))
-        || refusedTokens.containsEntry(entry);
+    return startMicros != 0 && startMicros <= WriteTokens.getStartMicros(appliedEntry);
   }
 
   /** The caller's token covers its own retries as well as those of the forwarder. */

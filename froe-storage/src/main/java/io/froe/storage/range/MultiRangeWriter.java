@@ -83,8 +83,20 @@ public final class MultiRangeWriter {
     if (token != null) {
       RangeTokens.validateToken(context, token, nowMicros);
     }
-    WriteOutcome outcome =
-        range.writer.writeRow(workspace, rowKey, mutations, compactCells, token, digest, attempt);
+    return recordOutcome(
+        range,
+        range.writer.writeRow(workspace, rowKey, mutations, compactCells, token, digest, attempt));
+  }
+
+  /** Applies {@code token} in an edit without mutations. */
+  public WriteOutcome addToken(
+      Range range, ByteString rowKey, WriteToken token, WriteAttempt attempt)
+      throws InvalidRequestException {
+    RangeTokens.validateToken(context, token, nowMicros);
+    return recordOutcome(range, range.writer.writeToken(workspace, rowKey, token, attempt));
+  }
+
+  private WriteOutcome recordOutcome(Range range, WriteOutcome outcome) {
     if (outcome == WriteOutcome.ACCEPTED) {
       lastLogPosition = Math.max(lastLogPosition, workspace.getLogPosition());
       if (rangeCount == 0 || ranges[rangeCount - 1] != range.core) {

@@ -33,6 +33,9 @@ public record WriteToken(
   /** The high half of the stored client id of an evictable token. */
   private static final long EVICTABLE_PREFIX = 0x4556_4943;
 
+  /** Distinguishes the request number of a refusal's token from that of its write. */
+  private static final long REFUSAL_MASK = 0x5245_4655_5345_4400L;
+
   public WriteToken(
       long clientId, long requestNumber, long watermark, long createdMicros, long epochStamp) {
     this(
@@ -78,6 +81,18 @@ public record WriteToken(
         createdMicros,
         epochStamp,
         /* isEvictable= */ true,
+        externalEpochStamp);
+  }
+
+  /** Returns the token that records a refusal of this one, which must be a token of the API. */
+  public WriteToken createRefusalToken() {
+    return new WriteToken(
+        clientId,
+        requestNumber ^ REFUSAL_MASK,
+        watermark,
+        createdMicros,
+        epochStamp,
+        isEvictable,
         externalEpochStamp);
   }
 

@@ -129,13 +129,16 @@ final class BatchOrderTest {
     Map<Integer, String> failures = repeatAppliedBatch(/* attempt= */ 1, AgedTable.TIMEOUT);
 
     checkState(failures.size() < RETRIED_ENTRY_COUNT);
-    // A row's failures are its last entries.
+    // A row's failures are its last entries. Only the first, for which they wait, may have expired.
     failures.forEach(
         (index, message) ->
             checkState(
                 message.contains("the deadline passed")
                     && (index + ROW_COUNT >= RETRIED_ENTRY_COUNT
-                        || failures.containsKey(index + ROW_COUNT)),
+                        || failures.containsKey(index + ROW_COUNT))
+                    && (message.contains("entry for the row is pending")
+                        || (message.contains("reached its range too late")
+                            && !failures.containsKey(index - ROW_COUNT))),
                 "index=%s, message=%s",
                 index,
                 message));
@@ -333,10 +336,45 @@ final class BatchOrderTest {
     assertThat(failuresByIndex).isEqualTo(Map.of(0, Code.UNKNOWN));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"CRASH", "MOVE"})
+  void appliesNoRefusedEntryBehindALaterOneAtANewOwner(Fault fault) throws IOException {
+    MutateRowsRequest.Builder batch = createPutToNewFamilyAndDelete(/* fillerCount= */ 0);
+    addTokens(batch);
+    cluster.getSimulation().await(startBatch("server-1", batch));
+    assertThat(failuresByIndex).isEqualTo(Map.of(0, Code.NOT_FOUND));
+    if (fault == Fault.CRASH) {
+      cluster.getProcess("server-0").crash();
+    } else {
+      table.moveRange("a", "server-2");
+    }
+    assertThat(readNewRow()).isEmpty();
+    createNewFamily();
+
+    cluster.getSimulation().await(startBatch("server-1", batch));
+
+    assertThat(readNewRow()).isEmpty();
+    assertThat(failuresByIndex).isEqualTo(Map.of(0, Code.FAILED_PRECONDITION));
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/retried-batch-is-reversed.md",
-      withExceptions = AssertionError.class)
+  void appliesARepeatedBatchOfWhichEachEntryWasRefused() throws IOException {
+    MutateRowsRequest.Builder batch = createPutToNewFamilyAndDelete(/* fillerCount= */ 0);
+    batch.setEntries(1, batch.getEntries(0));
+    addTokens(batch);
+    cluster.getSimulation().await(startBatch("server-1", batch));
+    assertThat(failuresByIndex).isEqualTo(Map.of(0, Code.NOT_FOUND, 1, Code.NOT_FOUND));
+    assertThat(readNewRow()).isEmpty();
+    failuresByIndex.clear();
+    createNewFamily();
+
+    cluster.getSimulation().await(startBatch("server-1", batch));
+
+    assertThat(failuresByIndex).isEmpty();
+    assertThat(readNewRow()).isPresent();
+  }
+
+  @Test
   void appliesNoRefusedEntryBehindALaterOneAfterManyOtherRefusals() throws IOException {
     MutateRowsRequest.Builder batch = createPutToNewFamilyAndDelete(/* fillerCount= */ 0);
     addTokens(batch);

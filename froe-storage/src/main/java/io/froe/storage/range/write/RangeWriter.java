@@ -79,6 +79,23 @@ public final class RangeWriter {
         core.lacksTime(edit, wasUnconfirmed));
   }
 
+  /** Like {@link #writeRow}, for an edit that has only {@code token}. */
+  public WriteOutcome writeToken(
+      EditWorkspace workspace, ByteString rowKey, WriteToken token, WriteAttempt attempt)
+      throws InvalidRequestException {
+    ApiLimits.checkRowKey(rowKey);
+    EditEncoder edit = workspace.getEdit();
+    edit.beginEdit(rowKey, token, ByteString.EMPTY);
+    if (!core.getBounds().containsKey(edit.getBuffer(), edit.getRowOffset(), rowKey.size())) {
+      return WriteOutcome.NOT_OWNED;
+    }
+    return stateMachine.applyBlindWrite(
+        workspace,
+        new PendingWrite(
+            rowKey, WriteSet.fromBlindEdit(edit), token, core.getSchema().getVersion(), attempt),
+        /* lacksTime= */ false);
+  }
+
   /** Deletes the range's rows within {@code interval}. */
   public CompletableFuture<Void> dropRows(KeyBounds interval, WriteAttempt attempt)
       throws InvalidRequestException, RangeUnavailableException {
