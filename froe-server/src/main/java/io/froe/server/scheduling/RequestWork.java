@@ -14,6 +14,8 @@ import io.froe.protocol.RangeWork;
 import io.froe.protocol.Rejection;
 import io.froe.storage.range.context.WorkTracker;
 import java.io.IOException;
+import java.util.List;
+import java.util.zip.CRC32C;
 
 /** Names a request so that every attempt of it, by any client, has the same name. */
 public final class RequestWork {
@@ -38,18 +40,42 @@ public final class RequestWork {
   }
 
   /**
-   * Names a write by its row and its sizes. Its token and timestamps may differ in each attempt.
+   * Names a write by its row, columns and values. Its token and timestamps may differ in each
+   * attempt.
    */
   public static RangeWork describeEntry(MutateRowsRequest.Entry entry) {
     Hasher hasher = Hashing.sipHash24().newHasher();
     hasher.putBytes(entry.getRowKey().asReadOnlyByteBuffer());
+    // The caller must not block, and SipHash is too slow for values of 100 MiB.
+    CRC32C checksum = new CRC32C();
     for (Mutation mutation : entry.getMutationsList()) {
-      hasher
-          .putInt(mutation.getMutationCase().getNumber())
-          .putInt(mutation.getSetCell().getColumnQualifier().size())
-          .putInt(mutation.getSetCell().getValue().size());
+      hasher.putInt(mutation.getMutationCase().getNumber());
+      for (ByteString field : listFields(mutation)) {
+        hasher.putInt(field.size());
+        field.asReadOnlyByteBufferList().forEach(checksum::update);
+      }
     }
-    return createWork("WRITE", entry.getRowKey(), hasher.hash());
+    return createWork("WRITE", entry.getRowKey(), hasher.putLong(checksum.getValue()).hash());
+  }
+
+  /** Returns the family, the qualifier and the value of {@code mutation}, as far as it has them. */
+  private static List<ByteString> listFields(Mutation mutation) {
+    return switch (mutation.getMutationCase()) {
+      case SET_CELL -> {
+        Mutation.SetCell put = mutation.getSetCell();
+        yield List.of(put.getFamilyNameBytes(), put.getColumnQualifier(), put.getValue());
+      }
+      case ADD_TO_CELL ->
+          List.of(mutation.getAddToCell().toBuilder().clearTimestamp().build().toByteString());
+      case MERGE_TO_CELL ->
+          List.of(mutation.getMergeToCell().toBuilder().clearTimestamp().build().toByteString());
+      case DELETE_FROM_COLUMN -> {
+        Mutation.DeleteFromColumn delete = mutation.getDeleteFromColumn();
+        yield List.of(delete.getFamilyNameBytes(), delete.getColumnQualifier());
+      }
+      case DELETE_FROM_FAMILY -> List.of(mutation.getDeleteFromFamily().getFamilyNameBytes());
+      case DELETE_FROM_ROW, MUTATION_NOT_SET -> List.of();
+    };
   }
 
   public static Rejection createRejection(RangeWork isolatedWork) {
