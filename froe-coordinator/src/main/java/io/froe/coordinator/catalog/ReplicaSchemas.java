@@ -83,11 +83,28 @@ final class ReplicaSchemas {
     return ChangeStreamRules.recordDroppedFamilies(replica, table.build());
   }
 
-  /** Returns the families of {@code table} that {@code primary} lacks, and cannot create. */
+  /** Returns the families of {@code table} that {@code primary} lacks. */
   static List<FamilyDescriptor> listOwnFamilies(TableDescriptor table, TableDescriptor primary) {
-    return removeFamilies(table.getFamiliesList(), primary.getFamiliesList()).stream()
-        .filter(family -> family.getId() <= primary.getLastFamilyId())
-        .toList();
+    return removeFamilies(table.getFamiliesList(), primary.getFamiliesList());
+  }
+
+  /**
+   * Returns whether {@code table} can have cells with a family id that {@code primary} has given,
+   * or can still give, to another family.
+   */
+  static boolean hasConflictingFamily(TableDescriptor table, TableDescriptor primary) {
+    Map<Integer, FamilyDescriptor> familiesById =
+        Maps.uniqueIndex(primary.getFamiliesList(), FamilyDescriptor::getId);
+    return Stream.concat(
+            table.getFamiliesList().stream(),
+            table.getReplication().getDroppedFamiliesList().stream())
+        .anyMatch(
+            family -> {
+              FamilyDescriptor other = familiesById.getOrDefault(family.getId(), family);
+              return family.getId() > primary.getLastFamilyId()
+                  || !other.getName().equals(family.getName())
+                  || !other.getValueType().equals(family.getValueType());
+            });
   }
 
   /** Returns {@code table} without its rejoin, and without the families that only that needed. */

@@ -221,6 +221,12 @@ public final class ReplicationRules {
     TableDescriptor source = request.getSource();
     checkPair(table, source);
     checkRequest(
+        !ReplicationStates.hasFamilyConflict(table.getReplication()),
+        Status.FAILED_PRECONDITION,
+        "table=%s has family IDs that conflict with those of its primary: detach it to read its"
+            + " rows, and delete it before the creation of a new replica",
+        table.getName());
+    checkRequest(
         ReplicatedTables.isReplica(table)
             && table.getReplication().getState() != State.PROMOTING
             && table.getReplication().getGeneration() == source.getReplication().getGeneration(),
@@ -252,6 +258,9 @@ public final class ReplicationRules {
     Replication other = peer.getReplication();
     boolean isCurrent = observation.getProgressId() == own.getProgressId();
     TableDescriptor.Builder next = table.toBuilder();
+    if (ReplicationStates.hasFamilyConflict(own)) {
+      return next;
+    }
     if (observation.hasPeer()) {
       checkPair(table, peer);
       if (other.getGeneration() > own.getGeneration() && ReplicatedTables.isPrimary(peer)) {
@@ -338,6 +347,9 @@ public final class ReplicationRules {
   private TableDescriptor.Builder demoteTable(TableDescriptor table, TableDescriptor primary) {
     Replication own = table.getReplication();
     Replication other = primary.getReplication();
+    if (ReplicatedTables.isPrimary(table) && ReplicaSchemas.hasConflictingFamily(table, primary)) {
+      return stopForFamilyConflict(table, other.getGeneration());
+    }
     boolean wasSource =
         ReplicatedTables.isPrimary(table)
             && other.getGeneration() == own.getGeneration() + 1
@@ -372,6 +384,22 @@ public final class ReplicationRules {
       replication.setUnreplicatedTable(nameUnreplicatedTable(table));
     }
     replication.setRejoin(rejoin);
+    return next;
+  }
+
+  /** A rejoin would save the cells of a conflicting family under another name, or not at all. */
+  private static TableDescriptor.Builder stopForFamilyConflict(
+      TableDescriptor table, long generation) {
+    TableDescriptor.Builder next = table.toBuilder();
+    next.getReplicationBuilder()
+        .setState(State.COPYING)
+        .setGeneration(generation)
+        .setProgressId(getNextVersion(table))
+        .setHasLostEdits(true)
+        .clearSourceFamilyVersion()
+        .clearDroppedFamilies()
+        .clearSwitchId()
+        .clearCompletedSwitchId();
     return next;
   }
 
@@ -455,17 +483,19 @@ public final class ReplicationRules {
         || (promotion.hasDrainedPrimary() && !isDrained(table, promotion.getDrainedPrimary()))) {
       return next;
     }
+    // The replica of a DRAINING primary may already have the next generation.
+    boolean skipsGeneration = own.getState() == State.DRAINING;
+    int generationCount = skipsGeneration ? 2 : 1;
     if (promotion.hasDrainedPrimary()) {
       next.getReplicationBuilder().setCompletedSwitchId(own.getSwitchId());
     } else {
-      // The other site may have used further ids.
-      next.setLastFamilyId(FamilyEditor.skipIdentifiers(table, 1, 1).getLastFamilyId());
+      // The other site may have used further ids, in each generation before the new one.
+      next.setLastFamilyId(
+          FamilyEditor.skipIdentifiers(table, 1, generationCount).getLastFamilyId());
       next.getReplicationBuilder().clearCompletedSwitchId();
     }
-    // The replica of a DRAINING primary may already have the next generation.
-    boolean skipsGeneration = own.getState() == State.DRAINING;
     next.getReplicationBuilder().setHasSkippedGeneration(skipsGeneration);
-    long generation = own.getGeneration() + (skipsGeneration ? 2 : 1);
+    long generation = own.getGeneration() + generationCount;
     startGeneration(next, generation, promotion.getStreamEndMicros());
     return next;
   }
@@ -511,7 +541,8 @@ public final class ReplicationRules {
 
   /** The incomplete rows of a former primary may be the last copy, so they remain accessible. */
   private static TableDescriptor.Builder detachTable(TableDescriptor table) {
-    if (!ReplicationStates.isRejoining(table.getReplication())) {
+    if (!ReplicationStates.isRejoining(table.getReplication())
+        && !ReplicationStates.hasFamilyConflict(table.getReplication())) {
       checkComplete(table);
     }
     return table.toBuilder().clearReplication();

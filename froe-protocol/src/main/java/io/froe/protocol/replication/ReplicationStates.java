@@ -28,6 +28,16 @@ public final class ReplicationStates {
     return replication.getRejoin().hasStartPosition();
   }
 
+  /**
+   * Returns whether the table is a former primary that keeps its own schema and rows, because its
+   * successor uses or can use one of its family IDs for another family.
+   */
+  public static boolean hasFamilyConflict(Replication replication) {
+    return replication.getState() == Replication.State.COPYING
+        && replication.getHasLostEdits()
+        && replication.getSourceFamilyVersion() == 0;
+  }
+
   public static PairState findPairState(ReplicationStatus status) {
     ReplicationSummary summary = status.getSummary();
     if (summary.getIsBroken()) {

@@ -196,6 +196,12 @@ final class IntervalFollower {
     if (replication.getProgressId() != owner.progressId || !ReplicatedTables.isReplica(table)) {
       return completedFuture(SHORT_DELAY);
     }
+    if (ReplicationStates.hasFamilyConflict(replication)) {
+      return completedFuture(
+          markBroken(
+              "the family IDs of this former primary conflict with those of its successor;"
+                  + " `froe replication stop` makes its unchanged rows readable"));
+    }
     if (replication.getHasLostEdits()) {
       return completedFuture(markBroken("an operator accepted the loss of edits of this replica"));
     }

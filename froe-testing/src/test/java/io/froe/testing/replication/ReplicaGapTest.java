@@ -2,6 +2,7 @@ package io.froe.testing.replication;
 
 import static io.froe.testing.replication.TablePair.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.google.bigtable.admin.v2.ColumnFamily;
 import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest.Modification;
@@ -14,6 +15,9 @@ import io.froe.cli.replication.UnreplicatedWrites;
 import io.froe.coordinator.store.CatalogRestorer;
 import io.froe.coordinator.store.LocalMirror;
 import io.froe.protocol.AdminServiceGrpc;
+import io.froe.protocol.CreateReplicaRequest;
+import io.froe.protocol.Replication.State;
+import io.froe.protocol.ReplicationServiceGrpc;
 import io.froe.protocol.RowChange;
 import io.froe.runtime.filestore.FileStore;
 import io.froe.simulation.SimulatedProcess;
@@ -30,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A site that lacks changes, because they have expired or were lost, never looks complete. */
 @Tag("full")
@@ -67,18 +72,100 @@ class ReplicaGapTest {
       copy.updateFrom(store);
       pair.table.putRows("row", 10);
       pair.verifyReplica(pair.second);
-      site.getAdmin().call(AdminServiceGrpc.getFlushRangesMethod(), pair.table.createSelection(""));
-      site.getNodeNames().forEach(name -> site.getProcess(name).crash());
-      store.delete("/mirror");
-      SimulatedProcess tool = pair.simulation.createProcess("tool");
-      new CatalogRestorer(tool, site.getHdfs().connect(tool), List.of(copy))
-          .restoreCatalog("/evidence");
-      site.startStoppedNodes();
+      restoreCatalog(pair, site, copy);
 
       pair.awaitBrokenReplica();
       pair.createReplica(pair.createRequest().setRestartsCopy(true));
       pair.table.putRows("row", 10);
       pair.verifyReplica(pair.second);
+    }
+  }
+
+  @Test
+  void savesTheCellsOfANewFamilyAfterBothSitesWereForced() throws IOException {
+    try (TablePair pair = new TablePair(1)) {
+      pair.startStreaming();
+      pair.simulation.triggerOnProbe(
+          "replication.primary-draining", promoter -> pair.setLinkOpen(false));
+      assertFailure(Code.ABORTED, "not promoted", () -> pair.promoteReplica(pair.second, false));
+      pair.promoteReplica(pair.second, /* isForced= */ true);
+      pair.promoteReplica(pair.first, /* isForced= */ true);
+      createFamily(pair, pair.second);
+      pair.mutateRow(pair.second, "unreplicated", TablePair.createPut("added", 1, "value"));
+      pair.modifyFamily(
+          pair.first,
+          Modification.newBuilder().setId("other").setCreate(ColumnFamily.getDefaultInstance()));
+      pair.setLinkOpen(true);
+      pair.verifyReplica(pair.second);
+
+      List<RowChange> changes = new ArrayList<>();
+      UnreplicatedWrites.readChanges(pair.openTable(pair.second), changes::add);
+      assertThat(changes)
+          .flatExtracting(RowChange::getMutationsList)
+          .containsOnly(TablePair.createPut("added", 1, "value"));
+    }
+  }
+
+  /** The restore and the promotion both skip 1,000 IDs. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void formerPrimaryKeepsTheRowsOfAConflictingFamily(boolean isIdInUse, @TempDir Path directory)
+      throws IOException {
+    try (TablePair pair = new TablePair(2)) {
+      pair.table.putRows("row", 5);
+      pair.startStreaming();
+      pair.setLinkOpen(false);
+      pair.promoteReplica(pair.second, /* isForced= */ true);
+      LocalMirror copy = new LocalMirror(directory);
+      pair.simulation.runFor(Duration.ofSeconds(2));
+      copy.updateFrom(pair.first.getHdfs().connectDirectly());
+      restoreCatalog(pair, pair.first, copy);
+      pair.first.getAdmin().awaitServing();
+      createFamily(pair, pair.first);
+      pair.mutateRow(pair.first, "unreplicated", TablePair.createPut("added", 1, "value"));
+      List<Row> rows = pair.readRows(pair.first, pair.table.getName());
+      if (isIdInUse) {
+        pair.modifyFamily(
+            pair.second,
+            Modification.newBuilder().setId("other").setCreate(ColumnFamily.getDefaultInstance()));
+      }
+      pair.setLinkOpen(true);
+
+      pair.awaitBrokenReplica();
+      pair.simulation.runFor(Duration.ofSeconds(10));
+      assertThat(pair.getStatus(pair.first).getSummary().getError()).contains("family IDs");
+      assertThat(pair.getReplication(pair.first).getState()).isEqualTo(State.COPYING);
+      CreateReplicaRequest.Builder restart =
+          pair.createRequest()
+              .clearSourceEndpoints()
+              .addAllSourceEndpoints(pair.second.getServerEndpoints())
+              .setRestartsCopy(true);
+      assertFailure(
+          Code.FAILED_PRECONDITION,
+          "family IDs",
+          () ->
+              pair.callServer(
+                  pair.first, ReplicationServiceGrpc.getCreateReplicaMethod(), restart.build()));
+      pair.openTable(pair.first).detachTable();
+      assertThat(pair.readRows(pair.first, pair.table.getName())).isEqualTo(rows);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/forced-promotions-use-family-ids.md",
+      withExceptions = AssertionError.class)
+  void createsAFamilyAfterSeventyForcedPromotions() throws IOException {
+    try (TablePair pair = new TablePair(1)) {
+      pair.startStreaming();
+      for (int round = 0; round < 35; round++) {
+        pair.promoteReplica(pair.second, /* isForced= */ true);
+        pair.verifyReplica(pair.first);
+        pair.promoteReplica(pair.first, /* isForced= */ true);
+        pair.verifyReplica(pair.second);
+      }
+
+      assertThatNoException().isThrownBy(() -> createFamily(pair, pair.first));
     }
   }
 
@@ -186,6 +273,17 @@ class ReplicaGapTest {
     pair.promoteReplica(pair.second, /* isForced= */ true);
     pair.expireChanges(pair.first);
     pair.table.putRow("retained", "value");
+  }
+
+  private static void restoreCatalog(TablePair pair, SimulatedCluster site, LocalMirror copy)
+      throws IOException {
+    site.getAdmin().call(AdminServiceGrpc.getFlushRangesMethod(), pair.table.createSelection(""));
+    site.getNodeNames().forEach(name -> site.getProcess(name).crash());
+    site.getHdfs().connectDirectly().delete("/mirror");
+    SimulatedProcess tool = pair.simulation.createProcess("tool");
+    new CatalogRestorer(tool, site.getHdfs().connect(tool), List.of(copy))
+        .restoreCatalog("/evidence");
+    site.startStoppedNodes();
   }
 
   private static void createFamily(TablePair pair, SimulatedCluster site) throws IOException {
