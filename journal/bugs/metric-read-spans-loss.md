@@ -8,8 +8,12 @@
 
 **Fix.** After it has read the index, it checks that the table has the same schema version. Otherwise it scans the samples.
 
-The model takes the new version to reach all servers at once. A server whose routes lag behind the range's recovery can still trust the index for that time.
+**Lagging routes.** The model takes the new version to reach all servers at once. In a simulation, a server that did not hear the coordinator for 2.5 s read the recovered range, trusted the index, and returned no series. By reading, a rollup's checkpoints had the same gap.
 
-**Test.** `MetricReplicationTest.findsEveryStoredSeriesInAReadThatSpansAnAcceptedLoss`. `repairsTheIndexOfAStoppedReplica` and `repairsTheIndexOfAnUndeletedTable` found nothing.
+`accept-loss` now first voids the indexes and checkpoints, waits until each server has applied that or can answer no request, and only then accepts the loss. The first step is harmless by itself: a repair or backfill that starts early writes after the lost edits, and the acceptance voids it again.
 
-**Cost.** Reasoned: a read during any change of its table scans the rows of its metric, or all rows.
+The wait ends after 5 s, so that an unresponsive server cannot prevent the only command that reopens the ranges. A server that lags for longer, and is not fenced, can still trust the index until it hears the coordinator.
+
+**Test.** `MetricReplicationTest.findsEveryStoredSeriesInAReadThatSpansAnAcceptedLoss` and `findsEveryStoredSeriesOnAServerThatLearnsOfAnAcceptedLossLate`. `repairsTheIndexOfAStoppedReplica` and `repairsTheIndexOfAnUndeletedTable` found nothing.
+
+**Cost.** Reasoned: a read during any change of its table scans the rows of its metric, or all rows. `accept-loss` for a metrics table or a rollup takes one more round of heartbeats, or up to 5 s.

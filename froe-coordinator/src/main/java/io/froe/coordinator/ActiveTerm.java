@@ -210,7 +210,13 @@ record ActiveTerm(ServerRequests serverRequests, AdminHandlers admin, HealthMoni
             maintenance,
             replicas,
             new StoreCommands(
-                environment, process.fileStore(), log, recoveries, loads, process.adminExecutor())),
+                environment,
+                process.fileStore(),
+                log,
+                recoveries,
+                loads,
+                barrier,
+                process.adminExecutor())),
         health);
   }
 }

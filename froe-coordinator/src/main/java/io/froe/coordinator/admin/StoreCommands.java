@@ -3,6 +3,7 @@ package io.froe.coordinator.admin;
 import static io.froe.coordinator.catalog.RequestErrors.checkRequest;
 import static io.froe.coordinator.catalog.RequestErrors.createError;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.froe.coordinator.assignment.LoadTracker;
 import io.froe.coordinator.catalog.Catalog;
 import io.froe.coordinator.catalog.CatalogServer;
@@ -10,6 +11,7 @@ import io.froe.coordinator.catalog.ReplicationRules;
 import io.froe.coordinator.catalog.RollupRules;
 import io.froe.coordinator.catalog.TableOptionRules;
 import io.froe.coordinator.recovery.RecoveryManager;
+import io.froe.coordinator.session.ServerBarrier;
 import io.froe.coordinator.store.CatalogLog;
 import io.froe.log.seal.LogSalvager;
 import io.froe.log.seal.LogSalvager.Salvage;
@@ -25,6 +27,7 @@ import io.froe.runtime.filestore.FileStore;
 import io.froe.runtime.filestore.StorePaths;
 import io.grpc.Status;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -32,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +45,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class StoreCommands {
   private static final Logger logger = LoggerFactory.getLogger(StoreCommands.class);
+  private static final Duration ANNOUNCEMENT_TIMEOUT = Duration.ofSeconds(5);
 
   private record SalvagePlan(boolean isSealed, Callable<Salvage> task) {}
 
@@ -50,6 +55,7 @@ public final class StoreCommands {
   private final Catalog catalog;
   private final RecoveryManager recoveries;
   private final LoadTracker loads;
+  private final ServerBarrier barrier;
   private final Executor executor;
 
   private final AtomicBoolean isRunning = new AtomicBoolean();
@@ -60,12 +66,14 @@ public final class StoreCommands {
       CatalogLog log,
       RecoveryManager recoveries,
       LoadTracker loads,
+      ServerBarrier barrier,
       Executor executor) {
     this.environment = environment;
     this.fileStore = fileStore;
     this.log = log;
     this.recoveries = recoveries;
     this.loads = loads;
+    this.barrier = barrier;
     this.executor = executor;
     catalog = log.getCatalog();
   }
@@ -79,6 +87,16 @@ public final class StoreCommands {
         () -> {
           SalvagePlan plan = environment.await(log.submitRequest(() -> planSalvage(request)));
           Salvage salvage = plan.task.call();
+          CompletableFuture<Boolean> announcement =
+              environment.await(
+                  log.submitRequest(
+                      () ->
+                          request.getIsConfirmed() && !hasEnded.getAsBoolean()
+                              ? announceLoss(getRecoveringServer(request), salvage)
+                              : CompletableFuture.completedFuture(true)));
+          // The barrier never answers after the end of its term.
+          environment.await(
+              CompletableFuture.anyOf(announcement, environment.createDelay(ANNOUNCEMENT_TIMEOUT)));
           return environment.await(
               log.submitRequest(
                   () -> {
@@ -158,16 +176,52 @@ public final class StoreCommands {
         request.getIsConfirmed());
   }
 
-  private void markLostEdits(List<RangeDescriptor> ranges) {
+  /**
+   * Voids the indexes and checkpoints that the loss affects, and returns a future that completes
+   * when the servers know that. A server whose routes lag would otherwise trust them beside ranges
+   * that already serve without the edits. That is harmless if no loss is accepted after all.
+   */
+  private CompletableFuture<Boolean> announceLoss(CatalogServer server, Salvage salvage) {
+    List<RangeDescriptor> ranges = listRecoveringRanges(server);
+    CompletableFuture<Boolean> announcement = new CompletableFuture<>();
+    if (hasLostEdits(ranges, salvage) && markTables(ranges, StoreCommands::markDerivedData)) {
+      barrier.awaitServers(ANNOUNCEMENT_TIMEOUT, announcement::complete);
+    } else {
+      announcement.complete(true);
+    }
+    return announcement;
+  }
+
+  private static TableDescriptor markDerivedData(TableDescriptor table) {
+    return TableOptionRules.markIndexIncomplete(RollupRules.markLostSummaries(table));
+  }
+
+  /** Returns whether {@code marker} has changed a table of {@code ranges}. */
+  @CanIgnoreReturnValue
+  private boolean markTables(List<RangeDescriptor> ranges, UnaryOperator<TableDescriptor> marker) {
+    boolean hasChanged = false;
     for (long tableId : ranges.stream().map(RangeDescriptor::getTableId).distinct().toList()) {
       TableDescriptor table = catalog.getTable(tableId).getDescriptor();
-      TableDescriptor marked =
-          TableOptionRules.markIndexIncomplete(
-              RollupRules.markLostSummaries(ReplicationRules.markLostEdits(table)));
+      TableDescriptor marked = marker.apply(table);
       if (!marked.equals(table) && !table.getIsDeleted()) {
         log.appendRecord(CatalogRecord.newBuilder().setTableChanged(marked));
+        hasChanged = true;
       }
     }
+    return hasChanged;
+  }
+
+  private List<RangeDescriptor> listRecoveringRanges(CatalogServer server) {
+    return (server.isDead() ? server.getPendingRangeIds() : server.getRangeIds())
+        .stream().map(catalog::getRange).toList();
+  }
+
+  /** Every file can be readable while a range has found a gap in its counters. */
+  private boolean hasLostEdits(List<RangeDescriptor> ranges, Salvage salvage) {
+    return !salvage.lostFiles().isEmpty()
+        || ranges.stream()
+            .anyMatch(
+                range -> !loads.getLoad(range.getId()).getReport().getBlockingError().isEmpty());
   }
 
   private LossReport recordLoss(AcceptLossRequest request, SalvagePlan plan, Salvage salvage) {
@@ -177,18 +231,12 @@ public final class StoreCommands {
         Status.ABORTED,
         "the log of %s was sealed meanwhile, so no loss is accepted",
         server);
-    List<RangeDescriptor> ranges =
-        (server.isDead() ? server.getPendingRangeIds() : server.getRangeIds())
-            .stream().map(catalog::getRange).toList();
-    // Every file can be readable while a range has found a gap in its counters.
-    if (salvage.lostFiles().isEmpty()
-        && ranges.stream()
-            .allMatch(
-                range -> loads.getLoad(range.getId()).getReport().getBlockingError().isEmpty())) {
+    List<RangeDescriptor> ranges = listRecoveringRanges(server);
+    if (!hasLostEdits(ranges, salvage)) {
       return LossReport.getDefaultInstance();
     }
     if (request.getIsConfirmed()) {
-      markLostEdits(ranges);
+      markTables(ranges, table -> markDerivedData(ReplicationRules.markLostEdits(table)));
       recoveries.acceptLoss(server, salvage.log());
       List<String> paths =
           salvage.lostFiles().stream().map(file -> file.getExtent().getPath()).toList();

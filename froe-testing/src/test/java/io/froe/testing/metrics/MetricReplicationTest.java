@@ -145,6 +145,15 @@ class MetricReplicationTest {
 
   @Test
   void findsEveryStoredSeriesInAReadThatSpansAnAcceptedLoss() throws IOException {
+    assertReadSpansAcceptedLoss(/* hasLaggingRoutes= */ false);
+  }
+
+  @Test
+  void findsEveryStoredSeriesOnAServerThatLearnsOfAnAcceptedLossLate() throws IOException {
+    assertReadSpansAcceptedLoss(/* hasLaggingRoutes= */ true);
+  }
+
+  private static void assertReadSpansAcceptedLoss(boolean hasLaggingRoutes) throws IOException {
     SimulatedCluster cluster =
         SimulatedCluster.createBuilder(1)
             .putSetting("server.memory", "64MB")
@@ -159,7 +168,8 @@ class MetricReplicationTest {
       }
       String name = selectMetricWithRemotePosting(fixture);
       String term = "#__name__#" + name + "#";
-      String owner = findOwner(fixture, row -> row.contains(term));
+      ByteString postingKey = findKey(fixture, row -> row.contains(term));
+      String owner = findOwner(fixture, postingKey);
       long incarnation = cluster.getAdmin().findIncarnation(owner);
       SimulatedHdfs hdfs = cluster.getHdfs();
       for (String path : hdfs.listFiles(StorePaths.getLogDirectory(incarnation))) {
@@ -172,11 +182,28 @@ class MetricReplicationTest {
       fixture.simulation.runFor(Duration.ofSeconds(15));
       cluster.startStoppedNodes();
       LabelMatcher matcher = new LabelMatcher(Series.NAME_LABEL, LabelMatcher.Operator.EQUAL, name);
+      String newOwner = findOwner(fixture, postingKey);
+      String serverName =
+          hasLaggingRoutes
+              ? cluster.getServerNames().stream()
+                  .filter(server -> !server.equals(owner) && !server.equals(newOwner))
+                  .findFirst()
+                  .orElseThrow()
+              : owner.equals("server-1") ? "server-0" : "server-1";
       CompletableFuture<List<Series>> read =
           fixture.startRead(
-              owner.equals("server-1") ? "server-0" : "server-1",
+              serverName,
               reader -> reader.findSeries(new Selector(List.of(matcher), 0, Long.MAX_VALUE)));
       fixture.simulation.runFor(Duration.ofSeconds(1));
+      if (hasLaggingRoutes) {
+        for (String coordinator : cluster.getCoordinatorNames()) {
+          cluster.getNetwork().blockLink(coordinator, serverName);
+        }
+        cluster
+            .getClientProcess()
+            .createDelay(Duration.ofMillis(2500))
+            .thenRun(cluster.getNetwork()::healAllLinks);
+      }
 
       assertThat(cluster.getAdmin().acceptLoss(incarnation).getIsAccepted()).isTrue();
 
@@ -239,12 +266,19 @@ class MetricReplicationTest {
 
   private static String findOwner(MetricsFixture fixture, Predicate<String> keyTest)
       throws IOException {
-    ByteString key =
-        fixture.readAllRows().stream()
-            .map(Row::getKey)
-            .filter(rowKey -> keyTest.test(rowKey.toStringUtf8()))
-            .findFirst()
-            .orElseThrow();
+    return findOwner(fixture, findKey(fixture, keyTest));
+  }
+
+  private static ByteString findKey(MetricsFixture fixture, Predicate<String> keyTest)
+      throws IOException {
+    return fixture.readAllRows().stream()
+        .map(Row::getKey)
+        .filter(rowKey -> keyTest.test(rowKey.toStringUtf8()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static String findOwner(MetricsFixture fixture, ByteString key) {
     return fixture.cluster.getAdmin().listRanges(TABLE_NAME).stream()
         .filter(range -> RowKeys.isBeforeEnd(key, range.getRoute().getEndKey()))
         .findFirst()
