@@ -8,8 +8,10 @@
 
 **Fix.** The server remembers up to 4,096 refused readers by a hash of their table and partition, in the order of their first refusals. Free memory is kept for the earlier ones that have called within 2 s. Clients need no ticket for that.
 
-Two readers of the same partition share a position, and one that backs off for longer than 2 s has no memory kept, so its wait still has no bound.
+**Open.** Readers of the same partition share a position, so their turns are random: 2 of 400 were unserved after 50 s on real processes. One that backs off for longer than 2 s has no memory kept. Neither wait has a bound.
 
-**Test.** `ChangeCallSlotsTest.admitsEachReaderOfTwentyTimesTheBudgetWithinAMinute`.
+An attempt gave each reader its own hash from its first turn on, as a hash of the whole request would by its continuation tokens. Of 80 readers for 4 slots, 19 then had a turn within a minute, against 67 with the shared position: all new readers send the same request, and so get one turn in each round of the others. It was undone. The client's address was rejected by reasoning, because pools and proxies change it between calls and share it between readers. Equal requests need a ticket, which Google's clients would not return.
+
+**Test.** `ChangeCallSlotsTest.admitsEachReaderOfTwentyTimesTheBudgetWithinAMinute`. `admitsEachOfManyReadersOfOnePartitionWithinAMinute` is expected to fail.
 
 **Cost.** Reasoned: up to 400 KB of heap while calls are refused. Memory can stay unused for 2 s after a refused reader has gone to another server.

@@ -38,4 +38,12 @@ A shard without a checkpoint lists all expired intervals, so a lost checkpoint c
 
 **Test.** `RollupTest.omitsAnIntervalThatHadPartlyExpiredBeforeItsReplication`.
 
-Samples that a program copies with ordinary writes have no such history. Their summaries are those of what is stored.
+## Open: a copy by ordinary writes
+
+**Symptom.** A program, or `export` and `import`, copies a table in which part of an interval has expired. A rollup of the copy summarizes the rest of that interval.
+
+**Why no fix is possible.** Take two sources. In one, the interval had samples at minutes 10 and 50, and the first has expired. In the other it only ever had the second. The copies receive the same writes, and have the same schema. The rollup must omit the interval for the first, and summarize it for the second. Omitting the oldest interval of every table would drop the first summary of each new table, and is not enough if the source's families had different ages.
+
+A replica has the history of its GC rules, and so is not affected.
+
+**Test.** `RollupTest.omitsAnIntervalThatHadPartlyExpiredBeforeAProgramCopiedIt` is expected to fail.

@@ -10,7 +10,9 @@
 
 **Fix.** A sender whose attempt is over 200 ms in transit gets its own keys in the table of arrival times. Other senders' writes look them up, and its own do not. `SlowSenders` has eight such senders for each range, and replaces one that has been idle for 10 s.
 
-**Limit.** A slow write that does conflict with another sender's is still resent whole. If it takes over 4 s, the longest reservation, it passes only when those writes pause.
+**Open.** A slow write that does conflict with another sender's is still resent whole. If it takes over 4 s, the longest reservation, it passes only when those writes pause.
+
+The owner cannot tell a slow sender from a dead one until the resent write arrives. It must either refuse the row's other writers for that whole time, or defer the slow write again. A longer reservation only moves the limit, and each killed client would block its rows for as long. `BusyRowTest.completesAWriteOfAVerySlowFroeClientBesideConflictingWrites` is expected to fail, and its neighbor passes with the other writes in another row.
 
 **Test.** `BusyRowTest.defersNoWriteOfASlowFroeClientBesideWritesOfOtherRows`, `WriteOrderTest`, and the cases of `model/write_order.pml` with `SLOW_SENDER`.
 

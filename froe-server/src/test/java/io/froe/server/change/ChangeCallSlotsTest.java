@@ -18,24 +18,34 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class ChangeCallSlotsTest {
   private static final int SLOT_COUNT = 4;
 
   @Test
   void admitsEachReaderWithinTheBudget() {
-    assertThat(countAdmittedReaders(SLOT_COUNT)).isEqualTo(SLOT_COUNT);
+    assertThat(countAdmittedReaders(SLOT_COUNT, reader -> reader)).isEqualTo(SLOT_COUNT);
   }
 
   @Test
   void admitsEachReaderOfTwentyTimesTheBudgetWithinAMinute() {
-    assertThat(countAdmittedReaders(20 * SLOT_COUNT)).isEqualTo(20 * SLOT_COUNT);
+    assertThat(countAdmittedReaders(20 * SLOT_COUNT, reader -> reader)).isEqualTo(20 * SLOT_COUNT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/change-call-turns-are-unordered.md",
+      withExceptions = AssertionError.class)
+  void admitsEachOfManyReadersOfOnePartitionWithinAMinute() {
+    assertThat(countAdmittedReaders(20 * SLOT_COUNT, reader -> 0)).isEqualTo(20 * SLOT_COUNT);
   }
 
   /** Each reader without a slot calls every 300 ms in random order, for one minute. */
-  private static int countAdmittedReaders(int readerCount) {
+  private static int countAdmittedReaders(int readerCount, IntUnaryOperator hashFunction) {
     try (Simulation simulation = new Simulation(1)) {
       Environment server = simulation.createProcess("server");
       MemoryBudget budget =
@@ -52,7 +62,9 @@ final class ChangeCallSlotsTest {
           ChangeCallSlots.Slot slot =
               slotsByReader.computeIfAbsent(
                   reader,
-                  unused -> slots.tryAcquireSlot(reader, budget.getMaxBytes() / SLOT_COUNT));
+                  unused ->
+                      slots.tryAcquireSlot(
+                          hashFunction.applyAsInt(reader), budget.getMaxBytes() / SLOT_COUNT));
           if (slot != null) {
             admittedReaders.add(reader);
             if (slot.isRevoked()) {

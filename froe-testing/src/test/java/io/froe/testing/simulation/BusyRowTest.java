@@ -35,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Concurrent writes of one row of server-0. */
 final class BusyRowTest {
@@ -217,6 +218,33 @@ final class BusyRowTest {
 
     awaitAll(writes);
     assertThat(countDeferrals()).isZero();
+  }
+
+  @Test
+  void completesAWriteOfAVerySlowFroeClientBesideWritesOfAnotherRow() throws IOException {
+    assertThat(writeOnVerySlowLink("c")).isCompleted();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/slow-link-defers-own-writes.md",
+      withExceptions = AssertionError.class)
+  void completesAWriteOfAVerySlowFroeClientBesideConflictingWrites() throws IOException {
+    assertThat(writeOnVerySlowLink(ROW)).isCompleted();
+  }
+
+  /** Returns a write that has ended while a nearby client wrote {@code nearbyRow}. */
+  private CompletableFuture<?> writeOnVerySlowLink(String nearbyRow) throws IOException {
+    simulation.await(client.mutateRow(createRequest(ROW, createRowDelete())));
+    network.setLinkQuality("writer", LinkQuality.createDelayed(Duration.ofSeconds(5)));
+    CompletableFuture<?> write = client.mutateRow(createRequest(ROW, createPut(-1, "v")));
+    List<CompletableFuture<?>> nearbyWrites = new ArrayList<>();
+    while (!write.isDone()) {
+      nearbyWrites.add(cluster.getClient().mutateRow(createRequest(nearbyRow, createPut(-1, "v"))));
+      simulation.runFor(Duration.ofMillis(500));
+    }
+    awaitAll(nearbyWrites);
+    return write;
   }
 
   @Test

@@ -11,6 +11,7 @@ import com.google.bigtable.admin.v2.CreateTableRequest;
 import com.google.bigtable.admin.v2.GcRule;
 import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest;
 import com.google.bigtable.admin.v2.UpdateTableRequest;
+import com.google.bigtable.v2.Cell;
 import com.google.bigtable.v2.MutateRowRequest;
 import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.bigtable.v2.Row;
@@ -202,6 +203,32 @@ final class RollupTest {
     }
     setGcRule(rule);
     setMaxAge(Duration.ofDays(30));
+
+    createRollup(HOUR, null);
+
+    assertSummaries("a#1 1 6 6 6 6");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/oldest-summaries-are-partial.md",
+      withExceptions = AssertionError.class)
+  void omitsAnIntervalThatHadPartlyExpiredBeforeAProgramCopiedIt() throws IOException {
+    startCluster(SimulatedCluster.createBuilder(41));
+    putSample("a#1#day", 10, 3);
+    putSample("a#1#day", 50, 4);
+    putSample("a#1#day", 70, 6);
+    setMaxAge(getSampleAge(30));
+    Row row =
+        simulation
+            .await(cluster.getClient().readRow(SAMPLES, ByteString.copyFromUtf8("a#1#day")))
+            .orElseThrow();
+    cluster = cluster.createSecondSiteBuilder().startCluster();
+    createSampleTable();
+    for (Cell cell : row.getFamilies(0).getColumns(0).getCellsList()) {
+      int minute = (int) ((cell.getTimestampMicros() - hourMicros) / MINUTE_MICROS);
+      putCell("a#1#day", minute, cell.getValue());
+    }
 
     createRollup(HOUR, null);
 

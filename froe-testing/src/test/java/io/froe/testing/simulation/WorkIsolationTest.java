@@ -277,7 +277,14 @@ class WorkIsolationTest {
       value = "journal/bugs/fatal-write-reaches-every-owner.md",
       withExceptions = AssertionError.class)
   void refusesASmallWriteThatKilledTwoOwners() {
-    injectDefect("token.duplicate", Death.CRASH, 3);
+    // The probe is under the range's lock, so the delay of injectDefect would block the simulation.
+    simulation.addProbeListener(
+        (process, probe) -> {
+          if (probe.equals("token.duplicate") && deathCount < 3) {
+            deathCount++;
+            process.crash();
+          }
+        });
     cluster.getNetwork().injectFault("/WriteRows", NetworkFault.DROP_RESPONSE);
 
     CompletableFuture<Void> put = table.startPut("small", "x".repeat(512 << 10));
