@@ -12,7 +12,7 @@
 
 `accept-loss` now first voids the indexes and checkpoints, waits until each server has applied that or can answer no request, and only then accepts the loss. The first step is harmless by itself: a repair or backfill that starts early writes after the lost edits, and the acceptance voids it again.
 
-The wait ends after 5 s, so that an unresponsive server cannot prevent the only command that reopens the ranges. A server that lags for longer, and is not fenced, can still trust the index until it hears the coordinator.
+**Open.** The wait ends after 5 s, so that an unresponsive server cannot prevent the only command that reopens the ranges. A server that lags for longer, and is not fenced, can still trust the index until it hears the coordinator. A complete fix needs the owner's schema version in each page, which changes the protocol. `findsEveryStoredSeriesOnAServerThatLagsBeyondTheWaitOfAnAcceptedLoss` is expected to fail.
 
 **Test.** `MetricReplicationTest.findsEveryStoredSeriesInAReadThatSpansAnAcceptedLoss` and `findsEveryStoredSeriesOnAServerThatLearnsOfAnAcceptedLossLate`. `repairsTheIndexOfAStoppedReplica` and `repairsTheIndexOfAnUndeletedTable` found nothing.
 

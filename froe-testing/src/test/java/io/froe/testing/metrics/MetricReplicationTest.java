@@ -36,6 +36,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The index of a metrics table whose ranges hold the writes up to different times. */
 @Tag("full")
@@ -145,15 +146,24 @@ class MetricReplicationTest {
 
   @Test
   void findsEveryStoredSeriesInAReadThatSpansAnAcceptedLoss() throws IOException {
-    assertReadSpansAcceptedLoss(/* hasLaggingRoutes= */ false);
+    assertReadSpansAcceptedLoss(/* routeLag= */ Duration.ZERO);
   }
 
   @Test
   void findsEveryStoredSeriesOnAServerThatLearnsOfAnAcceptedLossLate() throws IOException {
-    assertReadSpansAcceptedLoss(/* hasLaggingRoutes= */ true);
+    assertReadSpansAcceptedLoss(/* routeLag= */ Duration.ofMillis(2500));
   }
 
-  private static void assertReadSpansAcceptedLoss(boolean hasLaggingRoutes) throws IOException {
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/metric-read-spans-loss.md",
+      withExceptions = AssertionError.class)
+  void findsEveryStoredSeriesOnAServerThatLagsBeyondTheWaitOfAnAcceptedLoss() throws IOException {
+    assertReadSpansAcceptedLoss(/* routeLag= */ Duration.ofSeconds(20));
+  }
+
+  private static void assertReadSpansAcceptedLoss(Duration routeLag) throws IOException {
+    boolean hasLaggingRoutes = !routeLag.isZero();
     SimulatedCluster cluster =
         SimulatedCluster.createBuilder(1)
             .putSetting("server.memory", "64MB")
@@ -201,7 +211,7 @@ class MetricReplicationTest {
         }
         cluster
             .getClientProcess()
-            .createDelay(Duration.ofMillis(2500))
+            .createDelay(routeLag)
             .thenRun(cluster.getNetwork()::healAllLinks);
       }
 
