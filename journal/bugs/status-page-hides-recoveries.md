@@ -12,6 +12,6 @@
 | The versions of a dead DataNode looked current | They come from the NameNode, which lists it for a minute | They are marked as those of its last registration |
 | Times had no zone | The format omitted it | They have the offset |
 
-**Test.** Each was checked in Chromium against a real cluster.
+**Test.** `StatusPageIT` has a case for each.
 
 **Cost.** One `ListServers` call a minute for each hidden tab.

@@ -43,10 +43,13 @@ final class FakeStatusNode implements AutoCloseable {
   /** Its lookups wait for {@link #slowResponse}. */
   static final String SLOW_KEY = "slow";
 
+  final CompletableFuture<Void> serverRequest = new CompletableFuture<>();
   final CompletableFuture<Void> slowRequest = new CompletableFuture<>();
   final CompletableFuture<Void> slowResponse = new CompletableFuture<>();
   volatile ClusterVerdict.Level level = ClusterVerdict.Level.HEALTHY;
   volatile boolean isCoordinatorSilent;
+  volatile boolean isCoordinatorActive = true;
+  volatile ServerList servers = ServerList.getDefaultInstance();
   volatile int unavailableRangeCount;
   volatile VersionReport versions = VersionReport.getDefaultInstance();
   volatile ReplicatedTableList replicatedTables = ReplicatedTableList.getDefaultInstance();
@@ -111,7 +114,10 @@ final class FakeStatusNode implements AutoCloseable {
           case "/api/GetVerdict" -> createVerdict();
           case "/api/GetVersions" -> versions;
           case "/api/ListReplicatedTables" -> replicatedTables;
-          case "/api/ListServers" -> ServerList.getDefaultInstance();
+          case "/api/ListServers" -> {
+            serverRequest.complete(null);
+            yield servers;
+          }
           case "/api/ListTableUsage" -> TableUsageList.newBuilder().addAllTables(tables).build();
           case "/api/ListRecoveries" ->
               RecoveryList.newBuilder().addAllRecoveries(recoveries).build();
@@ -132,7 +138,9 @@ final class FakeStatusNode implements AutoCloseable {
 
   private ClusterVerdict createVerdict() {
     ClusterVerdict.Builder verdict = ClusterVerdict.newBuilder().setLevel(level);
-    verdict.getCoordinatorBuilder().getVersionBuilder().setTerm(1);
+    if (isCoordinatorActive) {
+      verdict.getCoordinatorBuilder().getVersionBuilder().setTerm(1);
+    }
     return verdict.build();
   }
 

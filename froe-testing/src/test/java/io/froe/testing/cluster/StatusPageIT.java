@@ -7,6 +7,8 @@ import io.froe.protocol.ClusterVerdict.Level;
 import io.froe.protocol.ReplicatedTableList;
 import io.froe.protocol.Replication;
 import io.froe.protocol.ReplicationStatus;
+import io.froe.protocol.ServerList;
+import io.froe.protocol.ServerState;
 import io.froe.protocol.VersionReport;
 import io.froe.protocol.version.ProtocolVersion;
 import java.io.IOException;
@@ -99,13 +101,21 @@ final class StatusPageIT {
         .setName("new")
         .setSupportedVersions(ProtocolVersion.createInterval(4, 5));
     report.addMembersBuilder().setRole("namenode").setName("down");
+    report
+        .addMembersBuilder()
+        .setRole("datanode")
+        .setSupportedVersions(ProtocolVersion.createInterval(4, 5));
     node.versions = report.build();
 
     openPage("");
 
     waitForText("#versions", "Cluster version 4");
     assertThat(findElement("#versions").getText())
-        .contains("server 4 1 old", "server 4-5 1 new", "namenode unreachable 1 down");
+        .contains(
+            "server 4 1 old",
+            "server 4-5 1 new",
+            "namenode unreachable 1 down",
+            "datanode 4-5 when last registered");
   }
 
   @Test
@@ -211,6 +221,97 @@ final class StatusPageIT {
     waitForText("#timeline", "Recovery of server-0");
 
     assertThat(findElement("#timeline").getRect().getY()).isLessThan(WINDOW_HEIGHT);
+  }
+
+  @Test
+  void scrollsToNewRecovery() {
+    openPageWithRecoveries();
+    browser.executeScript("document.getElementById('recoveries').scrollTop = 200");
+
+    node.addRecovery("new-server", 100, Instant.parse("2023-06-15T00:00:00Z"));
+
+    waitForText("#timeline", "Recovery of new-server");
+    assertThat(isUncovered("[id='recovery:100']")).isTrue();
+  }
+
+  @Test
+  void keepsFocusedRowBelowHeading() {
+    openPageWithRecoveries();
+    browser.executeScript("document.getElementById('recovery:19').focus()");
+
+    for (int index = 18; index >= 0; index--) {
+      browser.switchTo().activeElement().sendKeys(Keys.SHIFT, Keys.TAB);
+
+      assertThat(isUncovered("[id='recovery:" + index + "']:focus")).as("row %d", index).isTrue();
+    }
+  }
+
+  @Test
+  void showsHealTimeAndTimeZoneOnPhone() {
+    browser.manage().window().setSize(new Dimension(390, WINDOW_HEIGHT));
+    openPageWithRecoveries();
+
+    assertThat(isUncovered("#recoveries td[data-heading='Healed in']")).isTrue();
+    assertThat(findElement("#recoveries td[data-heading='Start']").getText())
+        .containsPattern("GMT|UTC");
+  }
+
+  @Test
+  void linksOtherNodesInTabThatWasLoadedHidden() {
+    ServerList.Builder list = ServerList.newBuilder();
+    list.addServersBuilder()
+        .setState(ServerState.LIVE)
+        .getAddressBuilder()
+        .setName("other-server")
+        .setEndpoint("127.0.0.1:1");
+    node.servers = list.build();
+    browser.manage().window().minimize();
+    browser.get(node.getUrl());
+    assertThat(node.serverRequest).succeedsWithin(TIMEOUT);
+    node.level = Level.DEGRADED;
+    waitForText(browser::getTitle, "degraded");
+
+    node.close();
+
+    waitForText(() -> findElement("#verdict").getDomProperty("textContent"), "other-server");
+  }
+
+  @Test
+  void neverDeniesTheCoordinatorThatItShows() {
+    openPage("");
+    node.isCoordinatorActive = false;
+    waitForText("#notice", "no coordinator is active");
+    browser.executeScript(
+        """
+        window.hasContradiction = false;
+        new MutationObserver(() => {
+          const text = document.body.textContent;
+          hasContradiction ||= text.includes("Active coordinator") && text.includes("no coordinator is active");
+        }).observe(document.body, { subtree: true, childList: true, characterData: true });
+        """);
+
+    node.isCoordinatorActive = true;
+
+    waitForText("#verdict", "Active coordinator");
+    assertThat(browser.executeScript("return hasContradiction")).isEqualTo(false);
+  }
+
+  private void openPageWithRecoveries() {
+    IntStream.range(0, 20).forEach(index -> node.addRecovery("server-0", index, Instant.EPOCH));
+    openPage("");
+    waitForText("#timeline", "Recovery of server-0");
+  }
+
+  /** Returns whether the top and the bottom of the element are both visible. */
+  private boolean isUncovered(String selector) {
+    return Boolean.TRUE.equals(
+        browser.executeScript(
+            """
+            const element = document.querySelector(arguments[0]);
+            const { left, top, bottom } = element.getBoundingClientRect();
+            return [top + 2, bottom - 2].every((y) => element.contains(document.elementFromPoint(left + 2, y)));
+            """,
+            selector));
   }
 
   private void openPage(String fragment) {
