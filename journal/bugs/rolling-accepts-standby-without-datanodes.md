@@ -8,8 +8,8 @@
 
 **Fix.** Each follow opens every log file, and only DataNodes know the length of an open one. The follow now applies what it has read, and then throws if the log's end is unreadable. Three failures do not count, since a healthy standby has them too: a deleted file, an incomplete last batch, and a file that a later readable one has replaced. `follows_catalog` also needs an index above 0. The standby makes the same calls as before, and a takeover is unchanged.
 
-**Test.** `StandbyReadFailureTest.followFailsIfNoLogFileIsReadable`, which was expected to fail.
+**Test.** `StandbyReadFailureTest.followFailsIfNoLogFileIsReadable`, which was expected to fail. The tester's case on real processes now keeps the active coordinator, and the verdict has `no_standby_coordinator`. A rolling restart of all DataNodes, and a kill of one, failed no follow.
 
 **Cost.** Reasoned: while too few replicas of the log's last file respond, the standby logs a warning at each follow, and `rolling` waits.
 
-**Limit.** A link that breaks in the last seconds before the stop is not noticed. A standby of cluster version 5 does not report its follows, so in a rollback only its versions and its view of the election are checked.
+**Limit.** A link that breaks in the last seconds before the stop is not noticed. A standby of cluster version 5 does not report its follows, so a rollback [checks less](rolling-accepts-unusable-standby.md).

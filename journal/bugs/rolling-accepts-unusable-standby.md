@@ -14,4 +14,4 @@ The verdict reports a standby whose read is 20 s overdue. It ignores the time in
 
 **Cost.** Reasoned: up to one `catalog.follow-interval` for each coordinator's step. `CoordinatorStatus` and `NodeReport` each have a new field, which the previous release ignores.
 
-**Limit.** A standby of cluster version 5 does not set these fields. In a rollback only its versions are checked.
+**Limit.** A standby of cluster version 5 does not set these fields. In a rollback, the command checks its versions, and waits while its gauge `froe_hdfs_datanodes_live` is NaN, as it is without a NameNode (`keepsTheActiveCoordinatorWhileAStandbyOfThePreviousReleaseReachesNoNameNode`). It cannot read that gauge behind TLS or a token, and that release shows nothing about a wrong `store.root` or unreachable DataNodes.

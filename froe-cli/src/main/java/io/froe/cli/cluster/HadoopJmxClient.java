@@ -50,10 +50,30 @@ public final class HadoopJmxClient {
     }
   }
 
+  /**
+   * Returns whether {@code node} exports {@code gauge} as NaN. False if it needs TLS or a token.
+   */
+  public boolean isGaugeUnknown(Node node, String gauge) {
+    try (InputStream input = openConnection(createUrl(node, "/metrics")).getInputStream()) {
+      return new String(input.readAllBytes(), StandardCharsets.UTF_8)
+          .lines()
+          .anyMatch(line -> line.startsWith(gauge) && line.endsWith(" NaN"));
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  private static URL createUrl(Node node, String path) throws IOException {
+    return URI.create("http://" + node.getHttpEndpoint() + path).toURL();
+  }
+
+  private HttpURLConnection openConnection(URL url) throws IOException {
+    return setTimeouts((HttpURLConnection) url.openConnection(Proxy.NO_PROXY));
+  }
+
   private InputStream openPath(Node node, String path) throws IOException {
-    URL url = URI.create("http://" + node.getHttpEndpoint() + path).toURL();
-    HttpURLConnection connection =
-        setTimeouts((HttpURLConnection) url.openConnection(Proxy.NO_PROXY));
+    URL url = createUrl(node, path);
+    HttpURLConnection connection = openConnection(url);
     if (connection.getResponseCode() != HttpURLConnection.HTTP_UNAUTHORIZED) {
       return connection.getInputStream();
     }

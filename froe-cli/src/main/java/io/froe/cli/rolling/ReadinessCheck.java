@@ -191,6 +191,10 @@ final class ReadinessCheck {
     if (status.hasFollowsCatalog() && !status.getFollowsCatalog()) {
       return Optional.of(node.name() + " does not read the catalog, so it cannot take over");
     }
+    // The previous release does not report its follows, only its polls of the NameNode.
+    if (!status.hasFollowsCatalog() && jmxClient.isGaugeUnknown(node, "froe_hdfs_datanodes_live")) {
+      return Optional.of(node.name() + " reaches no active NameNode, so it cannot take over");
+    }
     ClusterVerdict verdict = admin.fetchVerdictFrom(node.getEndpoint(), CALL_TIMEOUT);
     return requireCondition(verdict.hasCoordinator(), node, "knows no active coordinator")
         .or(

@@ -66,6 +66,7 @@ final class FakeCluster implements Closeable {
           .setSupportedVersions(ProtocolVersion.SUPPORTED)
           .setFollowsCatalog(true);
   int blockReportCount = 1;
+  String metricsText = "froe_hdfs_datanodes_live 4.0\n";
   Runnable restartListener = () -> {};
   Duration waitTimeout = TIMEOUT;
 
@@ -100,6 +101,8 @@ final class FakeCluster implements Closeable {
                   InetAddresses.forString(HOST), node.port() + RuntimeSettings.HTTP_PORT_OFFSET),
               0);
       jmxServer.createContext("/jmx", exchange -> sendAttributes(exchange, attributes));
+      byte[] metrics = metricsText.getBytes(UTF_8);
+      jmxServer.createContext("/metrics", exchange -> sendBody(exchange, metrics));
       jmxServer.start();
       closer.register(() -> jmxServer.stop(0));
     }
@@ -172,7 +175,10 @@ final class FakeCluster implements Closeable {
 
   private static void sendAttributes(HttpExchange exchange, Map<String, String> attributes)
       throws IOException {
-    byte[] body = new Gson().toJson(Map.of("beans", List.of(attributes))).getBytes(UTF_8);
+    sendBody(exchange, new Gson().toJson(Map.of("beans", List.of(attributes))).getBytes(UTF_8));
+  }
+
+  private static void sendBody(HttpExchange exchange, byte[] body) throws IOException {
     try (exchange) {
       exchange.sendResponseHeaders(200, body.length);
       exchange.getResponseBody().write(body);

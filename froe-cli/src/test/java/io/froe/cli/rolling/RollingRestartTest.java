@@ -75,6 +75,15 @@ final class RollingRestartTest {
   }
 
   @Test
+  void keepsTheActiveCoordinatorWhileAStandbyOfThePreviousReleaseReachesNoNameNode() {
+    cluster.standbyStatus.clearFollowsCatalog().setSupportedVersions(PREVIOUS_VERSIONS);
+    cluster.verdict.getCoordinatorBuilder().setClusterVersion(ClusterVersion.PREVIOUS);
+    cluster.metricsText = "froe_hdfs_datanodes_live NaN\n";
+
+    assertThat(runUntilTimeout("coordinator-0")).isEmpty();
+  }
+
+  @Test
   void restartsAnUnusableStandbyToRepairIt() throws IOException {
     cluster.standbyStatus.setFollowsCatalog(false);
     cluster.restartListener = () -> cluster.standbyStatus.setFollowsCatalog(true);
