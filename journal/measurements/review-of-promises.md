@@ -32,7 +32,7 @@ A review of 97f906be found 17 promises that were weaker than at 6d95c1a5 (W), an
 | B20 | The layout of a rolling restart | Corrected: at least three JournalNodes and ZooKeeper servers |
 | B21 | The table of status codes | Corrected: it has the limits of queries and the refusals of roles, and links to the further codes |
 | B22 | Work stops at its cancellation | Kept, as W10. The API page now says that a query's started page ends first |
-| B23 | Every command has `--json` | Corrected: `query` and `export` have `--format jsonl`, and `rolling plan` prints lines |
+| B23 | Every command has `--json` | Kept: `query`, `rolling plan` and `settings` now have it. `export` writes a file in its own formats |
 | B24 | When the cluster waits for a JournalNode | Corrected: [only if a NameNode is down or has rebooted too](../bugs/power-loss-needs-every-journalnode.md). The other statement is gone |
 | B25 | How long work stays isolated | Corrected: until its release if it threw, and otherwise it is tried again |
 | B26 | A harmful retry of Node's client is refused | Open: [shared options](../bugs/node-shared-options-restore-deleted.md), and [cells without a timestamp](../bugs/node-retry-adds-version.md) |
