@@ -315,6 +315,9 @@ final class WriteRowsHandler {
     for (int index = 0; index < entryCount; index++) {
       if (!followerIndexes.contains(index)) {
         isNewByIndex.clear();
+        // A request can have several repeats of one batch. Unlike clear(), this takes constant
+        // time.
+        appliedTokens = new HashSet<>();
         if (!followerIndexes.contains(index + 1)) {
           continue;
         }

@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -355,6 +356,29 @@ final class BatchOrderTest {
 
     assertThat(readNewRow()).isEmpty();
     assertThat(failuresByIndex).isEqualTo(Map.of(0, Code.FAILED_PRECONDITION));
+  }
+
+  /** The forwarder sends the repeats that wait for the recovery in one request. */
+  @Test
+  void appliesNoRefusedEntryInOverlappingRepeats() throws IOException {
+    MutateRowsRequest.Builder batch = createPutToNewFamilyAndDelete(/* fillerCount= */ 0);
+    addTokens(batch);
+    batch.getEntriesBuilderList().forEach(this::setStartTime);
+    batch.getEntriesBuilder(0).getMutationsBuilder(0).getSetCellBuilder().clearValue();
+    cluster.getSimulation().await(startBatch("server-1", batch));
+    createNewFamily();
+    cluster.getProcess("server-0").crash();
+    cluster.getSimulation().runFor(Duration.ofMillis(100));
+
+    cluster
+        .getSimulation()
+        .await(
+            CompletableFuture.allOf(
+                Stream.generate(() -> startBatch("server-1", batch))
+                    .limit(20)
+                    .toArray(CompletableFuture<?>[]::new)));
+
+    assertThat(readNewRow().isPresent()).isFalse();
   }
 
   @Test
