@@ -528,6 +528,8 @@
 - [A restored table lost its version limits](bugs/restore-drops-version-limit.md)
 - [A restore after an old NameNode disk used up all family ids](bugs/restore-exhausts-family-ids.md)
 - [Two sites gave one family ID to different families](bugs/forced-promotions-use-family-ids.md)
+- [Two overlapping repeats of one batch restored deleted rows](bugs/overlapping-repeats-restore-rows.md)
+- [A sum of doubles that overflowed stopped a rollup](bugs/float-overflow-stops-rollup.md)
 - [`catalog restore` lost the writes of a range that had just been assigned](bugs/restore-loses-assigned-range.md)
 - [`catalog restore` lost a confirmed family and its writes, and reported no loss](bugs/restore-loses-family-unlisted.md)
 - [`catalog restore` reported `keeps_all_edits: true` although files had no replica](bugs/restore-report-omits-unreadable-files.md)

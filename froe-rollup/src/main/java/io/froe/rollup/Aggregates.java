@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The numbers of a summary, or of a part of its samples. Samples are all longs or all doubles.
  *
- * @param sum a {@link BigInteger} or a double; null if a summary of the source lacks its sum
+ * @param sum a {@link BigInteger} or a double; null if a double overflows, or a summary of the
+ *     source lacks its sum
  */
 record Aggregates(
     long count, @Nullable Number sum, Number min, Number max, Number last, long lastMicros) {
@@ -45,11 +46,14 @@ record Aggregates(
     return values;
   }
 
-  private static Number addSums(Number first, Number second) {
+  private static @Nullable Number addSums(Number first, Number second) {
     if (first instanceof BigInteger integer) {
       return integer.add((BigInteger) second);
     }
-    return first.doubleValue() + second.doubleValue();
+    double sum = first.doubleValue() + second.doubleValue();
+    boolean areFinite =
+        Double.isFinite(first.doubleValue()) && Double.isFinite(second.doubleValue());
+    return areFinite && Double.isInfinite(sum) ? null : sum;
   }
 
   private static boolean isLess(Number first, Number second) {

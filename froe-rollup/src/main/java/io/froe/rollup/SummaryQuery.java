@@ -30,6 +30,11 @@ final class SummaryQuery {
   /** An integer is summed in two parts, neither of which overflows. */
   private static final long HIGH_UNIT = 1L << 32;
 
+  /** Doubles from this magnitude are summed apart, in units of {@link #HIGH_FLOAT_UNIT}. */
+  private static final double MIN_HIGH_FLOAT = 0x1p950;
+
+  private static final double HIGH_FLOAT_UNIT = 0x1p64;
+
   private static final String SAMPLES =
       """
       UNPACK((
@@ -76,7 +81,7 @@ final class SummaryQuery {
     private static final long serialVersionUID = 1;
   }
 
-  /** The two forms of the query, which have the same result if both succeed. */
+  /** The two forms of the query, which have the same result, up to rounding, if both succeed. */
   enum Form {
     /** Runs on primitive arrays. Fails with OUT_OF_RANGE at an invalid value or an overflow. */
     VECTORIZED,
@@ -195,11 +200,15 @@ final class SummaryQuery {
         condition);
   }
 
-  /** Returns two columns: the sum is the first, plus the second times {@link #HIGH_UNIT}. */
+  /** Returns two columns: the sum is the first, plus the second times its type's high unit. */
   private String formatSums(String number, Form form) {
-    return hasIntegers && form == Form.GUARDED
+    if (form == Form.VECTORIZED) {
+      return "SUM(%s), 0".formatted(number);
+    }
+    return hasIntegers
         ? "SUM(MOD(%1$s, %2$d)), SUM(DIV(%1$s, %2$d))".formatted(number, HIGH_UNIT)
-        : "SUM(%s), 0".formatted(number);
+        : "SUM(IF(ABS(%1$s) >= %2$s, 0, %1$s)), SUM(IF(ABS(%1$s) >= %2$s, %1$s / %3$s, 0))"
+            .formatted(number, MIN_HIGH_FLOAT, HIGH_FLOAT_UNIT);
   }
 
   /** Returns the expression for a cell's number, which is NULL if it has none. */
@@ -248,7 +257,13 @@ final class SummaryQuery {
       return null;
     }
     if (!hasIntegers) {
-      return (Double) lowSum;
+      double scaledSum = ((Number) highSum).doubleValue();
+      double sum = (Double) lowSum + scaledSum * HIGH_FLOAT_UNIT;
+      return Double.isInfinite(sum)
+              && Double.isFinite(scaledSum)
+              && Double.isFinite((Double) lowSum)
+          ? null
+          : sum;
     }
     return BigInteger.valueOf((Long) highSum)
         .multiply(BigInteger.valueOf(HIGH_UNIT))

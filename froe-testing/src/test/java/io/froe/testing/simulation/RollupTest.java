@@ -459,6 +459,38 @@ final class RollupTest {
     assertSummaries("a 1 -7 -7 -7 -7", "b 2 none 1 %d 1".formatted(Long.MAX_VALUE));
   }
 
+  /** The summaries show each double as its bits. */
+  @Test
+  void omitsOnlyTheSumOfDoublesThatOverflows() throws IOException {
+    startCluster(SimulatedCluster.createBuilder(41));
+    long max = Double.doubleToLongBits(Double.MAX_VALUE);
+    long half = Double.doubleToLongBits(0.5);
+    long infinity = Double.doubleToLongBits(Double.POSITIVE_INFINITY);
+    putSample("a#1#day", 1, max);
+    putSample("a#1#day", 2, max);
+    putSample("b#1#day", 1, half);
+    putSample("c#1#day", 1, max);
+    putSample("c#2#day", 2, max);
+    putSample("d#1#day", 1, infinity);
+    String single = " 1 %1$d %1$d %1$d %1$d";
+    String overflow = " 2 none %1$d %1$d %1$d".formatted(max);
+
+    createRollup(HOUR, Rollup.ValueType.FLOAT64);
+    assertSummaries(
+        "a#1" + overflow,
+        "b#1" + single.formatted(half),
+        "c#1" + single.formatted(max),
+        "c#2" + single.formatted(max),
+        "d#1" + single.formatted(infinity));
+
+    createCoarseRollup();
+    assertSummaries(
+        "a" + overflow,
+        "b" + single.formatted(half),
+        "c" + overflow,
+        "d" + single.formatted(infinity));
+  }
+
   @Test
   void keepsACoarseSumThatFitsAlthoughAFinerOneOverflows() throws IOException {
     startCluster(SimulatedCluster.createBuilder(41));
