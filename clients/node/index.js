@@ -8,6 +8,7 @@ const {PartialFailureError} = require('@google-cloud/bigtable/build/src/table');
 const retryLoop = require('@google-cloud/bigtable/build/src/utils/mutateInternal');
 const {addInterceptors} = require('./abandoned-writes');
 const {getStamp} = require('./token-stamps');
+const {trackUnansweredEntries} = require('./unanswered-entries');
 
 /** @import {Entry, MutateCallback, MutateOptions} from '@google-cloud/bigtable' */
 
@@ -46,11 +47,16 @@ function wrapTableWrites() {
       entriesByMessage.set(addToken(options.rawMutation ? entry : Mutation.parse(entry)), entry);
     }
     const messages = [...entriesByMessage.keys()];
-    original(table, metrics, messages, createRawOptions(options), (error, response) => {
+    const {trackedTable, listUnansweredFailures} = trackUnansweredEntries(table, messages);
+    original(trackedTable, metrics, messages, createRawOptions(options), (error, response) => {
       if (error instanceof PartialFailureError) {
-        for (const failure of /** @type {{entry?: Entry}[]} */ (error.errors)) {
+        const failures = /** @type {{entry?: Entry}[]} */ (error.errors).concat(
+          listUnansweredFailures(),
+        );
+        for (const failure of failures) {
           failure.entry = entriesByMessage.get(failure.entry);
         }
+        Object.assign(error, {errors: failures});
       }
       callback(error, response);
     });

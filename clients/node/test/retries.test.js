@@ -9,7 +9,7 @@ const {googleAuthLibrary, grpc} = require('google-gax');
 const {enableIdempotencyTokens} = require('../index');
 
 const {MutateRowRequest, MutateRowsRequest, MutateRowsResponse} = protos.google.bigtable.v2;
-const {OK, CANCELLED, UNAVAILABLE, INVALID_ARGUMENT} = grpc.status;
+const {OK, CANCELLED, UNAVAILABLE, UNKNOWN, INVALID_ARGUMENT} = grpc.status;
 const STAMP = '0123456789abcdef0000000000000007';
 const CELLS = {f: {q: 'value'}};
 
@@ -63,6 +63,12 @@ function mutateRows(call) {
   const attemptIndex = recordAttempt(call.request.entries);
   const rowKey = String(call.request.entries[0].rowKey);
   if (rowKey === 'silent') {
+    return;
+  }
+  if (rowKey === 'partly-answered') {
+    const entries = [OK, INVALID_ARGUMENT].map((code, index) => ({index, status: {code}}));
+    call.write(MutateRowsResponse.encode({entries}).finish());
+    call.emit('error', {code: UNKNOWN});
     return;
   }
   if (attemptIndex === 0) {
@@ -217,6 +223,21 @@ describe('enableIdempotencyTokens', {concurrency: true}, () => {
 
     assert.equal(errors.length, 1);
     assert.equal(errors[0].entry, entries[1]);
+  });
+
+  test('a partial failure lists the entries that got no status', async () => {
+    const entries = ['partly-answered', 'invalid', 'unanswered'].map(key => ({key, data: CELLS}));
+
+    /** @type {{errors: {code: number, entry: object}[]}} */
+    const {errors} = await table.insert(entries).catch(error => error);
+
+    assert.deepEqual(
+      errors.map(({code, entry}) => [code, entry]),
+      [
+        [INVALID_ARGUMENT, entries[1]],
+        [UNKNOWN, entries[2]],
+      ],
+    );
   });
 
   test('keeps the token of the application', async () => {

@@ -18,6 +18,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
@@ -26,8 +27,9 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
  * Copies a Kafka topic whose records hold InfluxDB line protocol into a metrics table.
  *
  * <p>An offset is committed only after its record is in Froe or, if Froe rejects it, in the topic
- * {@code TOPIC.rejected}. A restart repeats the records since the last commit, which adds no sample
- * if every line has a timestamp.
+ * {@code TOPIC.rejected}. That topic gets only the offset of a record that is too large for it. A
+ * restart repeats the records since the last commit, which adds no sample if every line has a
+ * timestamp.
  */
 public final class KafkaFeed {
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
@@ -131,11 +133,24 @@ public final class KafkaFeed {
 
   private void saveRejectedRecord(ConsumerRecord<byte[], byte[]> record, String cause)
       throws ExecutionException, InterruptedException {
-    ProducerRecord<byte[], byte[]> copy =
-        new ProducerRecord<>(record.topic() + ".rejected", record.key(), record.value());
-    copy.headers().add("froe-error", cause.getBytes(UTF_8));
-    producer.send(copy).get();
-    System.out.printf(
-        "rejected partition=%d offset=%d: %s%n", record.partition(), record.offset(), cause);
+    String topic = record.topic() + ".rejected";
+    String source = "partition=" + record.partition() + " offset=" + record.offset();
+    try {
+      sendRejection(new ProducerRecord<>(topic, record.key(), record.value()), source, cause);
+    } catch (ExecutionException e) {
+      if (!(e.getCause() instanceof RecordTooLargeException)) {
+        throw e;
+      }
+      // A repeat would fail too, and block the partition. The source topic still has the record.
+      sendRejection(new ProducerRecord<>(topic, new byte[0]), source, cause);
+    }
+    System.out.printf("rejected %s: %s%n", source, cause);
+  }
+
+  private void sendRejection(ProducerRecord<byte[], byte[]> rejection, String source, String cause)
+      throws ExecutionException, InterruptedException {
+    rejection.headers().add("froe-source", source.getBytes(UTF_8));
+    rejection.headers().add("froe-error", cause.getBytes(UTF_8));
+    producer.send(rejection).get();
   }
 }

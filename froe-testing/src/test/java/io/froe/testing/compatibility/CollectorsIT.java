@@ -3,6 +3,7 @@ package io.froe.testing.compatibility;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
@@ -199,6 +200,8 @@ final class CollectorsIT {
         cluster.killNodes(Lists.transform(cluster.getNodes(Role.SERVER), Node::name));
         List<String> records = new ArrayList<>(createLines("topic", 50_000, 80_000));
         records.add(1234, invalidRecord);
+        // Fits Kafka's default limit of 1 MiB, but not with the headers of a rejection.
+        records.add(2345, Strings.padStart(invalidRecord, (1 << 20) - 100, 'x'));
         broker.produceRecords("lines", records);
         feed.waitForOutput(lines -> lines.toString().contains("repeating a batch"));
         startStoppedNodes();
