@@ -10,6 +10,8 @@
 
 **Test.** `DataNodeChangesIT.restoresTheReplicasOfADiskThatIsRemovedFromARunningNode`, and `SmallBlockVolumePolicyTest`.
 
+A second check unmounted one of two disks of three running DataNodes. HDFS's disk check created its directories on the mount points, new blocks went there, and 5 files had no replica after the remount. With the fix, its script finds no block there and no lost row.
+
 **Cost.** Two `stat` calls a second for each volume, and one for each new block.
 
 **Limit.** The verdict shows the missing replicas, and only the DataNode's log and HDFS's metrics name the volume. A disk that fails while the kernel still caches that file's entry is left to HDFS's own check.
