@@ -39,6 +39,9 @@ class SegmentDeletionIT {
   /** A DataNode checks each of its few replicas several times within this duration. */
   private static final Duration COLLECTION_DURATION = Duration.ofSeconds(6);
 
+  private static final String ORDINARY_USER_OPTIONS =
+      TestClusters.JVM_OPTIONS + " -DHADOOP_USER_NAME=datanode";
+
   @TempDir private Path directory;
   private HdfsFixture hdfs;
   private Node nameNode;
@@ -136,8 +139,20 @@ class SegmentDeletionIT {
 
   @Test
   void keepsReplicasOnAnOrdinaryUsersDataNodeWhoseNameNodeIsFormattedAgain() throws IOException {
-    List<SegmentReplicaFile> replicas = hdfs.findSegmentReplicas(writeSegment());
-    restartAsOrdinaryUser(replicas.get(0).node());
+    String path = writeSegment();
+    List<SegmentReplicaFile> replicas = hdfs.findSegmentReplicas(path);
+    Node node = replicas.get(0).node();
+    hdfs.killNodes(List.of(node));
+    // A heartbeat would reveal the other file system, and end the DataNode.
+    hdfs.cluster.startNode(
+        node.name(),
+        Map.of("jvm.options", ORDINARY_USER_OPTIONS, "hdfs.dfs.heartbeat.interval", "1h"));
+    Polling.waitUntil(
+        "the DataNode checks its replicas",
+        TIMEOUT,
+        () ->
+            hdfs.store.listLogReplicas(path).stream()
+                .allMatch(replica -> catchThrowable(replica::fenceReplica) == null));
     hdfs.cluster.destroyNode(nameNode.name());
     hdfs.cluster.startNode(nameNode.name());
 
@@ -179,9 +194,7 @@ class SegmentDeletionIT {
 
   private void restartAsOrdinaryUser(Node node) throws IOException {
     hdfs.killNodes(List.of(node));
-    hdfs.cluster.startNode(
-        node.name(),
-        Map.of("jvm.options", TestClusters.JVM_OPTIONS + " -DHADOOP_USER_NAME=datanode"));
+    hdfs.cluster.startNode(node.name(), Map.of("jvm.options", ORDINARY_USER_OPTIONS));
     hdfs.cluster.awaitServing(TIMEOUT);
   }
 
