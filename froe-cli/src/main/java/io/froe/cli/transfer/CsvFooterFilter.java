@@ -149,6 +149,10 @@ final class CsvFooterFilter implements RowSource {
     isReportingErrors = !invalidLines.isEmpty();
     Row row = new Row(lineNumber, source.getKeyField(), source.getFields());
     checkArgument(
+        source.isExport() || rowCount == 0 || !FieldPatterns.isRule(row.fields),
+        "the line may be a row or a horizontal rule; remove it, or pass --footer-lines 0 to import"
+            + " it");
+    checkArgument(
         source.isExport()
             || rowCount < 2
             || !profile.hasOnlyTimeKeys()

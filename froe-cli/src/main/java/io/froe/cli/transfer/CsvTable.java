@@ -14,6 +14,7 @@ import org.apache.commons.csv.CSVFormat;
  */
 record CsvTable(CSVFormat format, Entry header, List<Entry> rows) {
   private static final int MAX_PREAMBLE_RECORD_COUNT = 30;
+  private static final int MIN_RULE_WIDTH = 3;
 
   CsvTable {
     rows = rows.stream().filter(row -> row.countValues() > 0).toList();
@@ -45,8 +46,11 @@ record CsvTable(CSVFormat format, Entry header, List<Entry> rows) {
     return header.getField(0).isEmpty() && !streamColumn(rows, 0).allMatch(String::isEmpty);
   }
 
-  /** Returns whether a column name is a number, a time, or also a value of its column. */
+  /** Returns whether the header is a rule, or has a number, a time or a value of its column. */
   boolean hasValueInHeader() {
+    if (FieldPatterns.isRule(header.fields())) {
+      return true;
+    }
     List<Entry> otherRows =
         rows.stream().filter(row -> !row.fields().equals(header.fields())).toList();
     return IntStream.range(0, getFieldCount())
@@ -65,12 +69,17 @@ record CsvTable(CSVFormat format, Entry header, List<Entry> rows) {
   }
 
   /**
-   * Returns the line after the header and its lines of units.
+   * Returns the line after the header, its rule and its lines of units.
    *
    * @param isHeaderCertain whether no line below the header can be the real header
    * @throws IllegalArgumentException if a line may or may not be a row
    */
   int findDataLineNumber(int keyIndex, boolean isHeaderCertain) {
+    if (!rows.isEmpty()
+        && !rows.get(0).getField(keyIndex).isEmpty()
+        && FieldPatterns.isRule(rows.get(0).fields())) {
+      return skipRule().findDataLineNumber(keyIndex, isHeaderCertain);
+    }
     int recordCount =
         IntStream.range(0, getFieldCount()).map(this::measurePreamble).max().orElse(0);
     if (recordCount == 0) {
@@ -101,6 +110,25 @@ record CsvTable(CSVFormat format, Entry header, List<Entry> rows) {
         firstRow.lineNumber(),
         rows.get(0).lineNumber());
     return header.nextLineNumber();
+  }
+
+  /** Makes the first row a part of the header, if it is too wide for a row of missing values. */
+  private CsvTable skipRule() {
+    Entry rule = rows.get(0);
+    checkArgument(
+        rule.fields().stream().anyMatch(field -> field.strip().length() >= MIN_RULE_WIDTH)
+            && IntStream.range(0, getFieldCount())
+                .allMatch(
+                    index -> rule.getField(index).length() >= header.getField(index).length()),
+        "line %s may be a rule below the header, or a row. Pass --data-line %s to skip it, or"
+            + " --data-line %s to import it",
+        rule.lineNumber(),
+        rule.nextLineNumber(),
+        rule.lineNumber());
+    return new CsvTable(
+        format,
+        new Entry(header.lineNumber(), rule.nextLineNumber(), header.fields()),
+        rows.subList(1, rows.size()));
   }
 
   /** Returns the number of records after which a column changes from text to numbers, or 0. */

@@ -1,5 +1,6 @@
 package io.froe.cli.transfer;
 
+import java.util.List;
 import java.util.regex.Pattern;
 
 /** Classifies CSV fields for the detection of a layout. No stored value depends on this. */
@@ -18,6 +19,7 @@ final class FieldPatterns {
               + "|^(\\d\\d[-.]\\d\\d[-.]|\\d\\d?/\\d\\d?/|\\d\\d?-(?i:%s)-)\\d\\d$"
                   .formatted(MONTH));
   private static final Pattern MISSING_VALUE = Pattern.compile("(?i)-*|#?n/?a|nan|null|none");
+  private static final Pattern RULE = Pattern.compile("\\s*+:?[-=_─]++:?\\s*+");
   private static final String SYMBOL =
       "([nuµμmcdhkMG]?(m|g|s|l|L|A|V|W|Wh|Ah|VA|Pa|bar|Hz|J|N|S|B|mol|Ω|[Oo]hms?)|[CFK]|%(RH)?"
           + "|[°º] ?[CF]?|(?i:deg(rees?)?[ _]?(c|f|north|east)?|celsius|kelvin|percent|volts?|amps?"
@@ -56,6 +58,12 @@ final class FieldPatterns {
   /** Returns whether a line of units can have this field in the column of the row key. */
   static boolean isUnitsLabel(String field) {
     return matchesField(UNITS_LABEL, field);
+  }
+
+  /** Returns whether the fields form a horizontal rule, such as {@code --,----,-}. */
+  static boolean isRule(List<String> fields) {
+    return fields.stream().allMatch(field -> field.isBlank() || RULE.matcher(field).matches())
+        && fields.stream().filter(field -> !field.isBlank()).count() > 1;
   }
 
   private static boolean matchesField(Pattern pattern, String field) {

@@ -33,6 +33,8 @@ class CsvLayoutTest extends ImportFixture {
         "\"Ridge\" station\ndevice,level\n",
         "device,level\n,cm\n",
         "device,level\n,-\n",
+        "device,level\n------,-----\n",
+        "device,level\n==========,======\n,cm\n",
         "device,level\n[-],[furlong]\n",
         "device,level\nunit,µg/m³\n,Avg\n"
       })
@@ -49,6 +51,8 @@ class CsvLayoutTest extends ImportFixture {
         arguments("station,ridge\ndevice,level\n", "--header-line", "2"),
         arguments("TOA5,mast,77\ndevice,level\n", "--header-line", "2"),
         arguments("device,level\nname,furlong\n", "--data-line", "3"),
+        arguments("device,level\n-,-\n", "--data-line", "3"),
+        arguments("device,level\n---,---\n", "--data-line", "3"),
         arguments("key,level\nA,V\n", "--data-line", "3"));
   }
 
@@ -66,6 +70,7 @@ class CsvLayoutTest extends ImportFixture {
   @ValueSource(
       strings = {
         "d1,on\nd2,off\nd3,on\n",
+        "------,----\ndevice,city\nd1,Bern\nd2,Rome\n",
         "#device,city\nd1,Bern\nd2,Rome\n",
         "station,ridge\nheight,2100\ntime,level\n2025-03-01,7\n2025-03-02,8\n"
       })
@@ -80,6 +85,19 @@ class CsvLayoutTest extends ImportFixture {
     assertThat(readCsv("device,level\nd0,N/A\n" + ROWS)).startsWith("d0 m:level=N/A");
     assertThat(readCsv("key,level\nd0,offline\n" + ROWS)).startsWith("d0 m:level=offline");
     assertThat(readCsv("device,level\ns,m\n" + ROWS, "--data-line=2")).startsWith("s m:level=m");
+  }
+
+  @Test
+  void importsALineOfDashesOnlyWithAnOption() throws IOException {
+    assertThat(readCsv("id,name,v\n--,----,-\n1,ann,3\n\n(1 rows affected)\n"))
+        .containsExactly("1 m:name=ann", "1 m:v=3");
+    assertThat(readCsv("id,name\n--,----\n1,ann\n", "--data-line=2")).startsWith("-- m:name=----");
+
+    String content = "device,level\nd0,1\n------,-----\n" + ROWS;
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> readCsv(content))
+        .withMessageContaining("--footer-lines 0");
+    assertThat(readCsv(content, "--footer-lines=0")).contains("------ m:level=-----");
   }
 
   @Test
