@@ -11,3 +11,5 @@
 **Test.** `BusyNodesTest`, and `FalseAlarmTest.blamesNoPacketLossOnAHostThatAnswersLate`. On real processes, one of four loaded workers had a single core, of which a real-time task took about 70% in bursts. Before, its DataNode was evicted after 16 s and its server after 40; now neither was a suspect in those 40 s (one run each).
 
 **Cost.** Reasoned: a busy node with a real fault of under 500 ms that is not in its network stays for up to a minute, or until its replayed edits are flushed. A server that hangs in a saturating replay is fenced after 4 s instead of 2.7. New fields, sent after finalization: `HealthReport.processors`, `PeerEvidence.min_connect_micros` and `late_connect_count`.
+
+**Remaining fences.** In [the last run on 400 servers](../measurements/last-run-on-400-servers.md#after-the-fixes), five saturated servers were fenced as hung or silent. That follows [the health rules](../../docs/health.md#what-causes-no-eviction), so it has no expected-to-fail test. They spare a host that is silent for under 0.8 s, a process that pauses for under 2.6 s, and delays that Froe's own work causes. A host whose hypervisor withholds its processors for longer gives the witnesses the same evidence as a dead one, and its clients wait as long. Sparing it would delay every recovery from a lost host. A wrong fence costs one recovery and no data, and a longer `lock.session-timeout` raises those timeouts. This rests on the verdicts' causes; the pauses of those five hosts were not measured.

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("full")
 final class RollingRestartTest {
@@ -81,6 +82,20 @@ final class RollingRestartTest {
     cluster.metricsText = "froe_hdfs_datanodes_live NaN\n";
 
     assertThat(runUntilTimeout("coordinator-0")).isEmpty();
+  }
+
+  /** These are the responses of such a standby. The gauge is the NameNode's count. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/rollback-accepts-unusable-standby.md",
+      withExceptions = AssertionError.class)
+  void keepsTheActiveCoordinatorWhileAStandbyOfThePreviousReleaseReachesNoDataNode() {
+    cluster.standbyStatus.clearFollowsCatalog().setSupportedVersions(PREVIOUS_VERSIONS);
+    cluster.verdict.getCoordinatorBuilder().setClusterVersion(ClusterVersion.PREVIOUS);
+
+    Throwable failure = catchThrowable(() -> cluster.restartNodes("coordinator-0"));
+
+    assertThat(cluster.restartedNames).as("restarted nodes, failure=%s", failure).isEmpty();
   }
 
   @Test

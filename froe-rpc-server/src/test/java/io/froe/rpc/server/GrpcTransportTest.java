@@ -8,18 +8,28 @@ import com.google.bigtable.v2.PingAndWarmRequest;
 import com.google.bigtable.v2.PingAndWarmResponse;
 import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.bigtable.v2.ReadRowsResponse;
+import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
+import io.froe.rpc.client.EventLoops;
+import io.froe.rpc.client.GrpcClientTransport;
 import io.froe.runtime.Settings;
+import io.froe.runtime.process.Polling;
 import io.froe.transport.UnaryCalls;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.Status;
+import io.grpc.netty.shaded.io.netty.channel.SingleThreadEventLoop;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
+import java.lang.reflect.Method;
+import java.net.Socket;
+import java.net.SocketException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -28,6 +38,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class GrpcTransportTest {
   private final GrpcTransport transport = GrpcTransport.create(Settings.DEFAULTS);
@@ -61,6 +72,46 @@ final class GrpcTransportTest {
     assertThatIOException()
         .isThrownBy(() -> transport.listen("127.1:0", List.of()))
         .withMessageContaining("host=127.1");
+  }
+
+  /** A load balancer has already passed on the client's bytes, so it cannot retry elsewhere. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/port-close-resets-connection.md",
+      withExceptions = SocketException.class)
+  void servesAConnectionThatIsInTheAcceptQueueWhenThePortCloses() throws Exception {
+    HostAndPort address = HostAndPort.fromString(TestEndpoints.reserveEndpoint());
+    transport.listen(address.toString(), List.of());
+    Method getter = GrpcClientTransport.class.getDeclaredMethod("getControlLoop");
+    getter.setAccessible(true);
+    var acceptLoop = (SingleThreadEventLoop) ((EventLoops) getter.invoke(transport)).next();
+    CompletableFuture<Void> pause = new CompletableFuture<>();
+    CompletableFuture<Void> resumption = new CompletableFuture<>();
+    acceptLoop.execute(
+        () -> {
+          pause.complete(null);
+          resumption.join();
+        });
+    pause.join();
+
+    try (Socket socket = new Socket(address.getHost(), address.getPort())) {
+      socket.setSoTimeout(60_000);
+      FutureTask<Void> shutdown =
+          new FutureTask<>(
+              () -> {
+                transport.finishIncomingCalls(Duration.ZERO);
+                return null;
+              });
+      new Thread(shutdown).start();
+      Polling.waitUntil(
+          "the close is queued", Duration.ofMinutes(1), () -> acceptLoop.pendingTasks() > 0);
+      resumption.complete(null);
+      shutdown.get();
+
+      assertThat(socket.getInputStream().read()).as("the first byte of SETTINGS").isNotNegative();
+    } finally {
+      resumption.complete(null);
+    }
   }
 
   /** Pings, and the responses of the connection's other calls, wait behind these bytes. */

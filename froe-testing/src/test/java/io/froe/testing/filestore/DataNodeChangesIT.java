@@ -1,5 +1,6 @@
 package io.froe.testing.filestore;
 
+import static com.google.common.base.Preconditions.checkState;
 import static com.google.common.collect.ImmutableSet.toImmutableSet;
 import static io.froe.testing.filestore.HdfsFixture.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +15,7 @@ import io.froe.daemon.config.Role;
 import io.froe.hdfs.client.DataNodeRegistry;
 import io.froe.hdfs.client.HdfsFileStore;
 import io.froe.hdfs.client.HdfsSettings;
+import io.froe.hdfs.client.HdfsStatus;
 import io.froe.log.LogOutputs;
 import io.froe.log.format.Chunks;
 import io.froe.runtime.filestore.LogReplica;
@@ -33,6 +35,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.commons.io.FileUtils;
 import org.apache.hadoop.hdfs.server.datanode.fsdataset.impl.FsDatasetFactory;
 import org.junit.jupiter.api.AfterEach;
@@ -387,6 +390,35 @@ class DataNodeChangesIT {
     assertThat(catchThrowable(replicas.get(1)::fenceReplica))
         .as("the response for the segment")
         .isInstanceOf(ReplicaUnreadableException.class);
+  }
+
+  /** The verdict knows of the DataNodes' disks only through this status. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/verdict-omits-failed-volume.md",
+      withExceptions = AssertionError.class)
+  void namesADataNodeWithAFailedVolumeInTheStatus() throws IOException {
+    Node node = hdfs.findReplicaNodes(PATH).get(0);
+    hdfs.killNodes(List.of(node));
+    Path volume = node.dataDirectory().resolve("blocks");
+    hdfs.cluster.startNode(
+        node.name(),
+        Map.of(
+            "hdfs.dfs.datanode.data.dir",
+            volume + "," + Files.createFile(volume.resolveSibling("failed")),
+            "hdfs.dfs.datanode.failed.volumes.tolerated",
+            "1"));
+    checkState(hdfs.cluster.awaitListening(node.name(), TIMEOUT));
+    AtomicReference<HdfsStatus> status = new AtomicReference<>();
+    Polling.waitUntil(
+        "the restarted DataNode is writable",
+        TIMEOUT,
+        () -> {
+          status.set(hdfs.store.fetchStatus(/* logFileLength= */ 1024));
+          return status.get().getWritableCount() == 4;
+        });
+
+    assertThat(status.get().toString()).contains(node.getEndpoint());
   }
 
   @Test

@@ -631,6 +631,39 @@ final class LateRequestTest {
   }
 
   @Test
+  void ignoresDropOfANearbyClientAfterALaterReadOfItsRow() throws IOException {
+    assertRowSurvivesCancelledDrop(/* linkDelay= */ Duration.ofMillis(10));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/extended-lease-outlasts-delay.md",
+      withExceptions = AssertionError.class)
+  void ignoresDropWithAnExtendedLeaseAfterALaterReadOfItsRow() throws IOException {
+    assertRowSurvivesCancelledDrop(/* linkDelay= */ Duration.ofMillis(300));
+  }
+
+  /** Such a drop passes the same interceptor as a write of Google's Java client. */
+  private void assertRowSurvivesCancelledDrop(Duration linkDelay) throws IOException {
+    SimulatedProcess process = simulation.createProcess("dropper");
+    List<String> endpoints = cluster.getServerEndpoints().subList(1, 2);
+    FroeClient client =
+        FroeClient.create(process, cluster.getSettings(), network.connect(process), endpoints);
+    network.setLinkQuality("dropper", LinkQuality.createDelayed(linkDelay));
+    DropRowRangeRequest.Builder request = DropRowRangeRequest.newBuilder().setName(NAME);
+    simulation.await(client.dropRowRange(request.setRowKeyPrefix(ROW_KEY.concat(ROW_KEY)).build()));
+    network.blockLink("server-1", "server-0");
+    CompletableFuture<?> drop = client.dropRowRange(request.setRowKeyPrefix(ROW_KEY).build());
+    simulation.runFor(linkDelay.multipliedBy(6).plus(SHORT_DELAY));
+    network.blockLink("dropper", "server-1");
+    drop.cancel(false);
+    checkState(table.awaitCode(drop) == Code.UNKNOWN);
+    checkState(table.readPresence("server-2", "a").orElseThrow());
+
+    assertRowSurvives(() -> network.unblockLink("server-1", "server-0"));
+  }
+
+  @Test
   void ignoresFamilyDropThatReachesItsServerAfterTheDeadline() throws IOException {
     network.blockLink(CLIENT_HOST, "server-0");
     assertThat(table.awaitCode(startFamilyDrop("server-0", TIMEOUT)))

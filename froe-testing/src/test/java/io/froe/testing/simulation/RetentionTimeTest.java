@@ -1,5 +1,6 @@
 package io.froe.testing.simulation;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.bigtable.v2.Mutation;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All clocks are a year ahead for a while, under a table with a max-age of 30 days. */
 final class RetentionTimeTest {
@@ -151,6 +153,22 @@ final class RetentionTimeTest {
     setClocks(Duration.ofMinutes(-5), Duration.ZERO);
     setClocks(JUMP, Duration.ZERO);
 
+    assertThat(table.readPresence("server-1", "a")).contains(true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/backward-step-shows-compaction.md",
+      withExceptions = AssertionError.class)
+  void readsTheSameAfterABackwardStepWithAndWithoutACompaction() throws IOException {
+    checkState(table.awaitCode(table.startRuleChange(Duration.ofSeconds(30))) == Code.OK);
+    simulation.runFor(Duration.ofSeconds(32));
+    checkState(!table.readPresence("server-1", "a").orElseThrow());
+    table.compactRanges();
+
+    setClocks(Duration.ofSeconds(-55), Duration.ZERO);
+
+    // The cell's age is below the max-age again, so a range that was not compacted returns it.
     assertThat(table.readPresence("server-1", "a")).contains(true);
   }
 
