@@ -12,6 +12,8 @@
 
 No skip covers any number of restores or new families. So a former primary compares its families, also the dropped ones, with its successor's. If one has an ID that the successor uses for another name or type, or can still use, the table does not rejoin. It refuses reads and writes, keeps its schema and rows, and reports the conflict as a broken replica. `replication stop` makes the rows readable, and the operator then deletes the table and creates a new replica. That state is `COPYING` with `has_lost_edits` and no `source_family_version`, so it needs no new field.
 
+A check of this fix found that `replication export` then reported success and no writes, just before the operator deletes their only copy. It now fails, and names `replication stop` and `export`.
+
 Renumbering the family was rejected by reasoning: its ID is in every data file and change file, and the rejoin replaces rows page by page.
 
 **Test.** `ReplicaGapTest.savesTheCellsOfANewFamilyAfterBothSitesWereForced` and `formerPrimaryKeepsTheRowsOfAConflictingFamily`.

@@ -22,6 +22,8 @@ The owner now logs the refusal before the row's next entry, as an edit without m
 
 The tests are `appliesNoRefusedEntryBehindALaterOneAtANewOwner` and `appliesNoRefusedEntryBehindALaterOneAfterManyOtherRefusals`. The reasoned cost: such a refusal takes the log record and the token memory of a write, and a new token with a follower needs one more lookup.
 
+A check of that fix found a regression: a token whose start time was over a window ahead was refused, and so was its refusal's token. A repeat 5 s later reversed the row. The refusal is now dated at most one window ahead, which outlasts every token that was valid beside it. The test is `appliesNoEntryBehindALaterOneOnceItsStartTimeIsInTheWindow`.
+
 **Open.** The lookup covers one request. A retry by one of Google's clients can have over 1 MiB of the row's entries between the two, or have no tokens. The owner then receives the same request as from a program that sees the refusal, creates the family, and repeats that entry alone, which must succeed. Telling them apart needs a forwarder that sends the followers' tokens along, which is a change of the protocol. `appliesNoRefusedEntryBehindALaterOneInAnotherRequest` is expected to fail.
 
 **Test.** `BatchOrderTest.keepsTheOrderInTheRetryOfAnExpiredBatch`, `reportsTheEntriesOfAnEndedCallInTheirOrder` and `reportsNoRetryableStatusBeforeAnAppliedEntry`, and `WriteCallTest`.

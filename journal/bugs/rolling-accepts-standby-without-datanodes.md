@@ -12,4 +12,6 @@
 
 **Cost.** Reasoned: while too few replicas of the log's last file respond, the standby logs a warning at each follow, and `rolling` waits.
 
+**Two DataNodes.** A check of this fix cut the standby off from two of four log services. Its follows succeeded, since they need one replica, but its takeover could write no log: no coordinator was active for over 60 s. In a finalized cluster, a standby now reports that it can take over only while three log services answer the pings that it already sent every 5 s. `standbyIsNotReadyWhileItReachesOnlyTwoDataNodes` fails without that. The verdict does not show this state; only `rolling` asks the standby.
+
 **Limit.** A link that breaks in the last seconds before the stop is not noticed. A standby of cluster version 5 does not report its follows, so a rollback [checks less](rolling-accepts-unusable-standby.md).

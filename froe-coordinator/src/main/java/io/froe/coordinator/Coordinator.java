@@ -89,6 +89,7 @@ public final class Coordinator {
   // The end of the last successful follow, or else of the last term, or the start of the process.
   private volatile long followNanos;
   private volatile boolean hasFollowed;
+  private volatile boolean reachesLogServices;
   private int unansweredCheckCount;
   private CompletableFuture<Void> storeCheck = CompletableFuture.completedFuture(null);
   private volatile boolean isElected;
@@ -171,7 +172,10 @@ public final class Coordinator {
   }
 
   private boolean followsCatalog() {
-    return hasFollowed && getFollowDelay().compareTo(MAX_FOLLOW_DELAY) < 0;
+    // A follow needs one replica, but a takeover writes three.
+    return hasFollowed
+        && getFollowDelay().compareTo(MAX_FOLLOW_DELAY) < 0
+        && (reachesLogServices || !environment.getClusterVersion().isFinalized());
   }
 
   /** Returns why this process is elected and not active, once a takeover has failed. */
@@ -484,8 +488,9 @@ public final class Coordinator {
     if (!hasTerm) {
       announcer.announceStandby(serverTransport, store.listServerEndpoints());
       try {
-        var unused = process.fileStore().findUnreachableLogServices();
+        reachesLogServices = process.fileStore().reachesEnoughLogServices();
       } catch (IOException e) {
+        reachesLogServices = false;
         logger.debug("Cannot connect to the DataNodes: {}", e.toString());
       }
     }

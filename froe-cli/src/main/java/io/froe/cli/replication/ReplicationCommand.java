@@ -317,6 +317,10 @@ public final class ReplicationCommand {
       return "%s is DRAINING, so the other site may have been promoted. This one will lack its writes, so stop its clients."
           .formatted(name);
     }
+    if (ReplicationStates.hasFamilyConflict(status.getTable().getReplication())) {
+      return "%s has not rejoined, so it lacks every write of its successor. Stop that site's clients."
+          .formatted(name);
+    }
     if (isForced && status.getTable().getReplication().getHasLostEdits()) {
       return "%s has an accepted loss, so it may lack writes of any age. If its primary runs, it accepts writes until it reaches this site, so stop its clients."
           .formatted(name);
@@ -342,7 +346,7 @@ public final class ReplicationCommand {
         if (state == PairState.BROKEN) {
           throw new FroeException(
               Code.FAILED_PRECONDITION,
-              "the replica cannot continue: %s. Run `froe replication create --restart` on it"
+              "the replica cannot continue: %s. Unless that names another remedy, run `froe replication create --restart` on it"
                   .formatted(summary.getError()));
         }
         if (!isPrimary

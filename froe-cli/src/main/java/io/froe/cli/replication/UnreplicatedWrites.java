@@ -46,6 +46,11 @@ public final class UnreplicatedWrites {
               .orElseThrow(() -> e);
       replication = Replication.newBuilder().setUnreplicatedTable(fullName).build();
     }
+    if (ReplicationStates.hasFamilyConflict(replication)) {
+      throw new FroeException(
+          Code.FAILED_PRECONDITION,
+          "this former primary has saved no unreplicated writes, because its family IDs conflict with those of its successor. Its table still has them: run `froe replication stop`, and then `froe export`");
+    }
     String tableName = replication.getUnreplicatedTable();
     if (tableName.isEmpty() && ReplicationStates.isPrimary(replication)) {
       throw new FroeException(

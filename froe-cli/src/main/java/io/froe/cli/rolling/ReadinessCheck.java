@@ -189,7 +189,9 @@ final class ReadinessCheck {
       return Optional.of(node.name() + " does not return its status");
     }
     if (status.hasFollowsCatalog() && !status.getFollowsCatalog()) {
-      return Optional.of(node.name() + " does not read the catalog, so it cannot take over");
+      return Optional.of(
+          node.name()
+              + " does not read the catalog or reaches too few DataNodes, so it cannot take over");
     }
     // The previous release does not report its follows, only its polls of the NameNode.
     if (!status.hasFollowsCatalog() && jmxClient.isGaugeUnknown(node, "froe_hdfs_datanodes_live")) {

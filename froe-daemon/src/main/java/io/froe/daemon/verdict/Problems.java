@@ -126,7 +126,8 @@ public final class Problems {
           "Free space on those disks, or add disks. For DataNodes, `froe table delete` and `froe"
               + " table purge` still work.";
       case LOW_SPACE -> "Add DataNodes or disks, or delete backups and purge deleted tables.";
-      case REPLICATION_BROKEN -> "Run `froe replication create --restart` on the replica.";
+      case REPLICATION_BROKEN ->
+          "Run `froe replication create --restart` on the replica, unless its error names another remedy.";
       case REPLICATION_EXPIRING ->
           "Repair the other site or the link, and raise the primary's retention with `froe table"
               + " set-change-stream`. After it ends, the replica needs a full copy.";

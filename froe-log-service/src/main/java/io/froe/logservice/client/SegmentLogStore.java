@@ -104,11 +104,22 @@ public class SegmentLogStore extends ForwardingFileStore {
 
   @Override
   public Map<String, String> findUnreachableLogServices() throws IOException {
+    return pingLogServices(metadata.listResponsiveNodes());
+  }
+
+  @Override
+  public boolean reachesEnoughLogServices() throws IOException {
+    List<SegmentNode> nodes = metadata.listResponsiveNodes();
+    return nodes.size() - pingLogServices(nodes).size() >= REPLICA_COUNT;
+  }
+
+  /** Returns the cause for each of {@code nodes} that does not answer. */
+  private Map<String, String> pingLogServices(List<SegmentNode> nodes) {
     SegmentRequest ping =
         SegmentRequest.newBuilder().setPing(SegmentRequest.Ping.getDefaultInstance()).build();
     Map<String, CompletableFuture<?>> repliesByNode = new TreeMap<>();
     Map<String, String> causesByNode = new TreeMap<>();
-    for (SegmentNode node : metadata.listResponsiveNodes()) {
+    for (SegmentNode node : nodes) {
       // Hundreds of simultaneous TLS handshakes can outlast the first timeout.
       repliesByNode.put(
           node.getName(),

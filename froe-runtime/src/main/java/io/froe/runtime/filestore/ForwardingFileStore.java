@@ -113,6 +113,11 @@ public abstract class ForwardingFileStore implements FileStore {
   }
 
   @Override
+  public boolean reachesEnoughLogServices() throws IOException {
+    return delegate.reachesEnoughLogServices();
+  }
+
+  @Override
   public boolean isSegment(String path) throws IOException {
     return delegate.isSegment(path);
   }

@@ -50,6 +50,11 @@ public interface LogStore extends FileNamespace {
     return Map.of();
   }
 
+  /** Returns whether enough log services for a new segment answer this process. */
+  default boolean reachesEnoughLogServices() throws IOException {
+    return true;
+  }
+
   default boolean isSegment(String path) throws IOException {
     return false;
   }

@@ -199,8 +199,8 @@ final class IntervalFollower {
     if (ReplicationStates.hasFamilyConflict(replication)) {
       return completedFuture(
           markBroken(
-              "the family IDs of this former primary conflict with those of its successor;"
-                  + " `froe replication stop` makes its unchanged rows readable"));
+              "the family IDs of the former primary conflict with those of its successor;"
+                  + " `froe replication stop` at its site makes its unchanged rows readable"));
     }
     if (replication.getHasLostEdits()) {
       return completedFuture(markBroken("an operator accepted the loss of edits of this replica"));

@@ -264,8 +264,7 @@ final class WriteRowsHandler {
       if (range == null) {
         return Rejections.WRONG_OWNER;
       }
-      WriteOutcome outcome =
-          batch.addToken(range, entry.getRowKey(), token.createRefusalToken(), attempt);
+      WriteOutcome outcome = batch.addRefusal(range, entry.getRowKey(), token, attempt);
       if (outcome == WriteOutcome.ACCEPTED) {
         hasLoggedRefusal = true;
         return refusal;

@@ -88,10 +88,16 @@ public final class MultiRangeWriter {
         range.writer.writeRow(workspace, rowKey, mutations, compactCells, token, digest, attempt));
   }
 
-  /** Applies {@code token} in an edit without mutations. */
-  public WriteOutcome addToken(
-      Range range, ByteString rowKey, WriteToken token, WriteAttempt attempt)
+  /** Records the refusal of the write with {@code refusedToken}, in an edit without mutations. */
+  public WriteOutcome addRefusal(
+      Range range, ByteString rowKey, WriteToken refusedToken, WriteAttempt attempt)
       throws InvalidRequestException {
+    // A token that is refused as too far ahead becomes valid later, so it needs a record too.
+    long maxCreatedMicros = nowMicros + context.getTokenWindowMicros();
+    WriteToken token =
+        refusedToken
+            .createRefusalToken()
+            .withCreatedMicros(Math.min(refusedToken.createdMicros(), maxCreatedMicros));
     RangeTokens.validateToken(context, token, nowMicros);
     return recordOutcome(range, range.writer.writeToken(workspace, rowKey, token, attempt));
   }

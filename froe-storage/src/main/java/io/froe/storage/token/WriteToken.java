@@ -96,6 +96,11 @@ public record WriteToken(
         externalEpochStamp);
   }
 
+  public WriteToken withCreatedMicros(long micros) {
+    return new WriteToken(
+        clientId, requestNumber, watermark, micros, epochStamp, isEvictable, externalEpochStamp);
+  }
+
   public WriteToken withExternalEpochStamp(long epoch) {
     return new WriteToken(
         clientId, requestNumber, watermark, createdMicros, epochStamp, isEvictable, epoch);

@@ -3,6 +3,7 @@ package io.froe.testing.replication;
 import static io.froe.testing.replication.TablePair.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.bigtable.admin.v2.ColumnFamily;
 import com.google.bigtable.admin.v2.ModifyColumnFamiliesRequest.Modification;
@@ -146,6 +147,9 @@ class ReplicaGapTest {
           () ->
               pair.callServer(
                   pair.first, ReplicationServiceGrpc.getCreateReplicaMethod(), restart.build()));
+      assertThatThrownBy(
+              () -> UnreplicatedWrites.readChanges(pair.openTable(pair.first), change -> {}))
+          .hasMessageContaining("has saved no unreplicated writes");
       pair.openTable(pair.first).detachTable();
       assertThat(pair.readRows(pair.first, pair.table.getName())).isEqualTo(rows);
     }

@@ -14,6 +14,7 @@ import com.google.bigtable.v2.MutateRowsResponse;
 import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.bigtable.v2.Row;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.util.Durations;
 import com.google.protobuf.util.Timestamps;
 import com.google.rpc.Code;
 import io.froe.client.status.EntryListener;
@@ -356,6 +357,24 @@ final class BatchOrderTest {
 
     assertThat(readNewRow()).isEmpty();
     assertThat(failuresByIndex).isEqualTo(Map.of(0, Code.FAILED_PRECONDITION));
+  }
+
+  @Test
+  void appliesNoEntryBehindALaterOneOnceItsStartTimeIsInTheWindow() throws IOException {
+    createNewFamily();
+    MutateRowsRequest.Builder batch = createPutToNewFamilyAndDelete(/* fillerCount= */ 0);
+    addTokens(batch);
+    batch.getEntriesBuilderList().forEach(this::setStartTime);
+    var idempotency = batch.getEntriesBuilder(0).getIdempotencyBuilder();
+    idempotency.setStartTime(
+        Timestamps.add(idempotency.getStartTime(), Durations.fromSeconds(15 * 60 + 4)));
+    cluster.getSimulation().await(startBatch("server-1", batch));
+    assertThat(failuresByIndex).isEqualTo(Map.of(0, Code.FAILED_PRECONDITION));
+    cluster.getSimulation().runFor(Duration.ofSeconds(10));
+
+    cluster.getSimulation().await(startBatch("server-1", batch));
+
+    assertThat(readNewRow()).isEmpty();
   }
 
   /** The forwarder sends the repeats that wait for the recovery in one request. */
