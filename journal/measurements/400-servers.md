@@ -28,7 +28,7 @@ Disks of 8 GB were too small. Open files reserve their largest size, so HDFS had
 
 ## The run
 
-[Scaling](../../docs/scaling.md#repeat-it) has the set-up. This run had one more victim, and 64 handlers in the NameNode.
+[Scaling](last-run-on-400-servers.md#how-to-repeat-it) has the set-up. This run had one more victim, and 64 handlers in the NameNode.
 
 ### Results
 

@@ -53,3 +53,41 @@ One run of `9faf024e`, without a profiler, and with 6.1 to 6.3 GB on the two vic
 ### What stands in the way
 
 Each heal ends with the slowest of 380 hosts, and these VMs have a few that lose a third of their processors. A second standby for each range is untried. A takeover under load took 4.2 s here and 2.25 s before, and 1.4 s more until its first verdict; [the changes for that](../bugs/takeover-delays-first-verdict.md) show no clear gain.
+
+## How to repeat it
+
+| Role | VM | Number |
+|---|---|---|
+| One server that fails, with a 12 GB heap, and a DataNode | 4 cores, 16 GB | 40, in two racks |
+| Two servers with 5 GB heaps, and a DataNode | 4 cores, 16 GB | 180, in 18 racks; two also have a JournalNode |
+| Coordinator, NameNode, JournalNode and ZooKeeper | 8 cores | 2; the active one is in the silent rack |
+| JournalNode and ZooKeeper; history checker | 4; 8 cores | 1 each |
+| Load generator | 8 cores | 20 |
+
+[Deploy](../../docs/operations.md#deploy) them with the failing servers first. The smaller files suit disks of 24 GB. Restart each node that exits.
+
+```sh
+for index in $(seq 0 39); do
+  for setting in server.memory=12GB log.file-size=200MB log.max-files=40 flush.memory-fraction=0.68 \
+      flush.throttle-memory-fraction=0.78; do victims+=(--set "server-$index:$setting"); done
+done
+bin/froe deploy --hosts hosts.txt --output-dir site --insecure "${victims[@]}" \
+  --set balancer.enabled=false --set range.auto-split=false --set range.auto-merge=false \
+  --set server:server.memory=5GB --set server:log.file-size=64MB --set server:log.max-files=10 \
+  --set store.data-block-size=64MB --set namenode.memory=6GB --set datanode.memory=1GB
+```
+
+Start [the checker](../../docs/testing.md#on-separate-machines) on one machine, and generator `$I` on each of 20 others. `$E` lists a few servers.
+
+```sh
+bin/froe bench distributed --endpoints $E --generators 20 --generator $I --seed 5209 --table faults \
+  --steps flush,backlog,watch --duration 10s --victims 40 --set client.timeout=10m
+# After those have exited, two on each machine:
+bin/froe bench distributed --endpoints $E --generators 40 --generator $I --seed 6113 --table surge \
+  --steps watch --rate 12000000 --devices 25000000 --cells 10 --value-bytes 80 \
+  --batch-size 40000 --stop-file stop-$I --set client.timeout=10m
+```
+
+Each generator owns consecutive ranges, and prints a line of JSON for each result. Add up their rates, and take the latest of their times. Once they print `watch` lines, note the Unix time and inject a fault. They print when its ranges were `writable_at` and `healed_at`. Before the next fault, wait until `admin ranges --json` shows `standby_ready` for the victims' ranges. Create the file `stop` to have them verify every acknowledged write.
+
+For one server, `bin/froe bench fault --endpoints $E --generators 20 --table faults --server 39 --command "kill -9 $PID"` does those steps and combines the results.

@@ -13,7 +13,7 @@ import java.util.Properties;
  * any release may change without a change of a signature.
  */
 final class HadoopVersion {
-  /** Before changing it, follow "Upgrading Hadoop" in {@code docs/internals/file-store.md}. */
+  /** Before changing it, follow "Upgrading Hadoop" in {@code froe-hdfs/README.md}. */
   private static final String SUPPORTED_VERSION = "3.5.0";
 
   private HadoopVersion() {}

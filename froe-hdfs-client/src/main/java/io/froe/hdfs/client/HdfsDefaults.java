@@ -22,7 +22,7 @@ import org.apache.hadoop.security.UserGroupInformation.AuthenticationMethod;
 /**
  * Builds Hadoop configurations. Later sources override earlier ones: Hadoop's defaults, the Hadoop
  * conf directory, Froe's defaults, {@code hdfs.*} settings, and the values that durability needs.
- * {@code docs/internals/file-store.md} gives the reason for each value.
+ * {@code froe-hdfs/README.md} gives the reason for each value.
  */
 public final class HdfsDefaults {
   /** The HA nameservice of several {@link HdfsSettings#NAMENODES}, with ids nn0, nn1 and so on. */
