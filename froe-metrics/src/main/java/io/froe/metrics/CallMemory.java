@@ -42,6 +42,12 @@ final class CallMemory implements AutoCloseable {
     return hasLackedMemory;
   }
 
+  /** Returns to an earlier {@link #getUsedBytes}. */
+  void resetTo(long byteCount) {
+    usedBytes = byteCount;
+    reservation.shrinkTo(byteCount);
+  }
+
   void reserveString(String text) throws FroeException {
     reserveBytes(BYTES_PER_STRING + 2L * text.length());
   }

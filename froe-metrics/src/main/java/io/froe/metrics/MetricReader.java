@@ -5,6 +5,7 @@ import com.google.bigtable.v2.RowFilter;
 import com.google.bigtable.v2.RowRange;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
+import com.google.rpc.Code;
 import io.froe.client.status.FroeException;
 import io.froe.protocol.metrics.MetricTables;
 import java.io.IOException;
@@ -117,9 +118,19 @@ public final class MetricReader implements AutoCloseable {
     if (!includesSamples) {
       filters.addFiltersBuilder().setCellsPerColumnLimitFilter(1);
     }
-    SeriesCollector collector = new SeriesCollector(selector, memory, includesSamples);
-    scanner.scanCells(rows, filters, collector);
-    return collector.listSeries();
+    long usedBytes = memory.getUsedBytes();
+    try {
+      SeriesCollector collector = new SeriesCollector(selector, memory, includesSamples);
+      scanner.scanCells(rows, filters, collector);
+      return collector.listSeries();
+    } catch (FroeException e) {
+      // An owner refuses a row that is too large with this code. Any other cause recurs.
+      if (!includesSamples || e.getCode() != Code.FAILED_PRECONDITION) {
+        throw e;
+      }
+    }
+    memory.resetTo(usedBytes);
+    return new WideRowReader(scanner, memory, selector).readSamples(rows, filters);
   }
 
   private Iterable<RowRange> selectRows(IndexReader index, Selector selector) throws IOException {
@@ -153,7 +164,7 @@ public final class MetricReader implements AutoCloseable {
     filters.addFiltersBuilder().setInterleave(columns);
   }
 
-  private static RowFilter selectColumns(String startQualifier, String endQualifier) {
+  static RowFilter selectColumns(String startQualifier, String endQualifier) {
     return RowFilter.newBuilder()
         .setColumnRangeFilter(
             ColumnRange.newBuilder()

@@ -1,5 +1,6 @@
 package io.froe.metrics;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.froe.client.status.FroeException;
 import java.util.HashMap;
@@ -36,6 +37,7 @@ final class SeriesCollector implements TableScanner.CellConsumer {
     this.includesSamples = includesSamples;
   }
 
+  @CanIgnoreReturnValue
   @Override
   public boolean acceptCell(
       String key, ByteString cellQualifier, long timestampMicros, ByteString value)
@@ -56,6 +58,11 @@ final class SeriesCollector implements TableScanner.CellConsumer {
       series.addCell(timestampMicros, value, memory);
     }
     return true;
+  }
+
+  /** Returns whether the last accepted cell belongs to a selected series. */
+  boolean isColumnSelected() {
+    return series != null;
   }
 
   /** Returns the series in the order of their labels. */

@@ -47,6 +47,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class MetricStoreTest {
@@ -80,6 +81,34 @@ class MetricStoreTest {
       fixture.cluster.runUntil(() -> !clock.isUnconfirmed());
       assertThat(simulation.await(fixture.startWrite("server-0", points)).rejectedCount()).isOne();
     }
+  }
+
+  @Test
+  @Tag("full")
+  void readsSeriesOfARowThatExceedsTheLimitOfARead() throws IOException {
+    long dayMicros = TimeUnit.DAYS.toMicros(1);
+    long startMicros = (nowMicros / dayMicros - 2) * dayMicros;
+    List<Point> expected = new ArrayList<>();
+    for (int cpu = 100; cpu < 600; cpu++) {
+      // The long label makes each cell count for more of the limit.
+      Map<String, String> labels =
+          Map.of(Series.NAME_LABEL, "m", "instance", "a", "cpu", "" + cpu, "mode", "x".repeat(500));
+      List<Point> points = new ArrayList<>();
+      for (int index = 0; index < 100; index++) {
+        points.add(createPoint(labels, startMicros + index, index));
+      }
+      points.add(createPoint(labels, startMicros + dayMicros, cpu));
+      fixture.writePoints(points);
+      if (cpu < 120) {
+        expected.addAll(points);
+      }
+    }
+    Selector selector =
+        new Selector(List.of(new LabelMatcher("cpu", Operator.REGEX, "1[01].")), 0, nowMicros);
+
+    assertThat(
+            Point.listPoints(fixture.runRead("server-1", reader -> reader.readSamples(selector))))
+        .isEqualTo(expected);
   }
 
   @Test
