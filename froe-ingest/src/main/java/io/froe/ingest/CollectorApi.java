@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The paths through which collectors write to a table server, and Prometheus reads from it. */
@@ -35,6 +36,9 @@ public final class CollectorApi {
 
   /** Repeats the reads that lacked memory, one at a time. Together, each would fail again. */
   private final Executor largeReadThread;
+
+  /** The memory of the reads that wait for {@link #largeReadThread}. */
+  private final AtomicLong queuedReadBytes = new AtomicLong();
 
   /** Runs on a pool once the body has arrived, and may block. */
   private interface Endpoint {
@@ -109,9 +113,13 @@ public final class CollectorApi {
     if (response != null) {
       return CompletableFuture.completedFuture(response);
     }
+    long bodyBytes = request.memory.getReservedBytes();
+    queuedReadBytes.addAndGet(bodyBytes);
     return Environment.submitTask(
         largeReadThread,
         () -> {
+          queuedReadBytes.addAndGet(-bodyBytes);
+          request.setQueuedBytes(queuedReadBytes::get);
           while (true) {
             request.checkSenderWaits();
             Response repeated = tryRead(request, endpoint, deadlineNanos);

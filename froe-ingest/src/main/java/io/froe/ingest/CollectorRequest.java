@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,11 @@ final class CollectorRequest {
   /** From this size of its decompressed body, the request is a suspect if this server dies. */
   private static final int COSTLY_BYTES = 1 << 20;
 
+  /**
+   * The most by which queued reads lower the limit of a read, whose excess is a permanent error.
+   */
+  private static final double MAX_QUEUED_FRACTION = 0.125;
+
   final Backend backend;
   final Protocol protocol;
   final Exchange exchange;
@@ -44,6 +50,7 @@ final class CollectorRequest {
   final RequestBody body;
   private volatile @Nullable TrackedRequest attempt;
   private @Nullable MetricReader reader;
+  private LongSupplier queuedBytes = () -> 0;
 
   CollectorRequest(Backend backend, Protocol protocol, Exchange exchange, Executor threads) {
     this.threads = threads;
@@ -127,9 +134,18 @@ final class CollectorRequest {
   }
 
   MetricReader openReader() throws IOException {
-    reader =
-        backend.store().openReader(resolveTable(), memory::getReservedBytes, computeDeadline());
+    reader = backend.store().openReader(resolveTable(), this::computeHeldBytes, computeDeadline());
     return reader;
+  }
+
+  /** Sets the memory of the reads that wait for this one, and so cannot free it before. */
+  void setQueuedBytes(LongSupplier queuedBytes) {
+    this.queuedBytes = queuedBytes;
+  }
+
+  private long computeHeldBytes() {
+    long maxQueuedBytes = (long) (MAX_QUEUED_FRACTION * memory.getMaxBytes());
+    return memory.getReservedBytes() + Math.min(queuedBytes.getAsLong(), maxQueuedBytes);
   }
 
   /** Reserves memory beside the results of {@code openReader}, which share its budget. */

@@ -8,6 +8,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.gson.JsonElement;
 import io.froe.cli.Main;
@@ -39,6 +40,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
@@ -370,6 +372,24 @@ final class CollectorsIT {
         server.postText("/api/v1/series?table=oversized", "match%5B%5D=m_v&".repeat(200)),
         400,
         "query.memory-fraction");
+
+    // The reads that wait for another hold a part of its budget.
+    ExecutorService threads = Executors.newFixedThreadPool(3);
+    try {
+      List<Future<HttpResponse<String>>> responses = new ArrayList<>();
+      while (responses.size() < 3) {
+        responses.add(
+            threads.submit(
+                () ->
+                    server.postText(
+                        "/api/v1/series?table=oversized", "match%5B%5D=m_v&".repeat(200))));
+      }
+      for (Future<HttpResponse<String>> response : responses) {
+        assertResponse(Futures.getUnchecked(response), 400, "query.memory-fraction");
+      }
+    } finally {
+      threads.shutdownNow();
+    }
   }
 
   private static void assertResponse(
