@@ -5,6 +5,7 @@ import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.froe.protocol.Rollup;
 import io.froe.protocol.keys.RowKeys;
+import io.froe.protocol.rollup.RollupKeys;
 import io.froe.protocol.rollup.RollupTables;
 import java.util.Collections;
 import java.util.Comparator;
@@ -25,9 +26,6 @@ record Summary(ByteString rowKey, ByteString qualifier, long startMicros, List<B
       Comparator.comparing(Summary::rowKey, RowKeys::compareKeys)
           .thenComparingLong(Summary::startMicros)
           .thenComparing(Summary::qualifier, RowKeys::compareKeys);
-
-  /** The limit of a row key, which the period can make that of a summary exceed. */
-  private static final int MAX_KEY_BYTES = 4096;
 
   /** Returns a summary that deletes the stored one. */
   static Summary createDeletion(
@@ -52,7 +50,7 @@ record Summary(ByteString rowKey, ByteString qualifier, long startMicros, List<B
 
   /** Returns whether its row key is valid, and in {@code [startKey, endKey)}. */
   boolean isStoredIn(ByteString startKey, ByteString endKey) {
-    return rowKey.size() <= MAX_KEY_BYTES
+    return rowKey.size() <= RollupKeys.MAX_KEY_BYTES
         && RowKeys.compareKeys(rowKey, startKey) >= 0
         && RowKeys.isBeforeEnd(rowKey, endKey);
   }

@@ -24,6 +24,9 @@ public final class RollupKeys {
   /** The last key field of a rollup, which bounds its rows. */
   public static final String PERIOD_FIELD = "period";
 
+  /** The limit of a row key. */
+  public static final int MAX_KEY_BYTES = 4096;
+
   private static final int DAY_LENGTH = "2027-01-09".length();
   private static final int MONTH_LENGTH = "2027-01".length();
   private static final int YEAR_LENGTH = "2027".length();
@@ -105,7 +108,10 @@ public final class RollupKeys {
       parts.add(delimiter);
     }
     LocalDate date = LocalDate.ofEpochDay(TimeUnit.MICROSECONDS.toDays(intervalStartMicros));
-    parts.add(ByteString.copyFromUtf8(formatDate(date).substring(0, periodLength)));
+    // The group omits a field of the source's key, so it fits. The period may fit only in part.
+    int freeBytes = MAX_KEY_BYTES - parts.stream().mapToInt(ByteString::size).sum();
+    int length = Math.max(0, Math.min(periodLength, freeBytes));
+    parts.add(ByteString.copyFromUtf8(formatDate(date).substring(0, length)));
     return ByteString.copyFrom(parts);
   }
 

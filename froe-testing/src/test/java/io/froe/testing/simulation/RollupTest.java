@@ -121,6 +121,23 @@ final class RollupTest {
     assertSummaries("a 1 6 6 6 6");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void truncatesAPeriodThatExceedsTheKeyLimit(int periodLength) throws IOException {
+    startCluster(SimulatedCluster.createBuilder(41));
+    String group = "a#" + "x".repeat(4093 - periodLength) + "#";
+    putSample(group, 10, 3);
+    createRollup(Duration.ofMinutes(10), null);
+    putSample(group, 11, 4);
+    assertSummaries(group + "20".substring(0, periodLength) + " 2 7 3 4 4");
+
+    createCoarseRollup();
+    assertSummaries("a 2 7 3 4 4");
+    deleteRow(group);
+    simulation.runFor(DELAY);
+    assertSummaries();
+  }
+
   @Test
   void omitsACoarseIntervalThatItsSourceHasPartlySkipped() throws IOException {
     startCluster(SimulatedCluster.createBuilder(41));
