@@ -3,6 +3,7 @@ package io.froe.testing.cluster;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.froe.cli.cluster.LocalCluster;
@@ -107,14 +108,16 @@ public final class TestClusters {
   }
 
   /** Creates an authority and a node certificate for loopback, and returns their settings. */
-  public static Map<String, String> createNodeCertificate(Path directory) throws IOException {
+  public static Map<String, String> createNodeCertificate(
+      Path directory, String... alternativeNames) throws IOException {
     Files.createDirectories(directory);
     List<String> command =
-        List.of(
+        Lists.newArrayList(
             Path.of("../deploy/create-certificate").toAbsolutePath().toString(),
             directory.toString(),
             "node",
             "127.0.0.1");
+    command.addAll(List.of(alternativeNames));
     try (ChildProcess program =
         new ChildProcess(directory, "create-certificate", command, Map.of())) {
       program.waitForSuccess();
