@@ -123,7 +123,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             HTTP_BAD_REQUEST,
             "invalid HTTP request: " + request.decoderResult().cause().getMessage());
       }
-      started = new Exchange(request, pinger.createCaller());
+      started =
+          new Exchange(
+              request,
+              pinger.createCaller(/* isFetch= */ request.headers().contains("Sec-Fetch-Mode")));
     } catch (HttpFailure e) {
       isLastRequest = true;
       writeResponse(describeFailure(e)).addListener(unused -> channel.close());

@@ -30,6 +30,10 @@ final class SenderPinger extends ChannelOutboundHandlerAdapter {
   private static final String COMMON_PREFIX = "HTTP/1.1 ";
   private static final String INTERIM_RESPONSE = COMMON_PREFIX + "100 Continue\r\nFroe-Ping: .";
 
+  /** Node's fetch fails on a 100 that it did not ask for, and Python takes a 102 as final. */
+  private static final String FETCH_INTERIM_RESPONSE =
+      COMMON_PREFIX + "102 Processing\r\nFroe-Ping: .";
+
   private record Waiter(long minConfirmedNanos, CallerLease.ConfirmationListener listener) {}
 
   private final Channel channel;
@@ -39,6 +43,7 @@ final class SenderPinger extends ChannelOutboundHandlerAdapter {
   private long evidenceNanos = System.nanoTime() - ACK_TIMEOUT_NANOS;
 
   private final AtomicLong responseCount = new AtomicLong();
+  private String interimResponse = INTERIM_RESPONSE;
   private int pingCount;
   private long pingNanos;
   private boolean isAckPending;
@@ -52,7 +57,8 @@ final class SenderPinger extends ChannelOutboundHandlerAdapter {
   }
 
   /** Returns the sender of the request that the next response answers. */
-  RemoteCaller createCaller() {
+  RemoteCaller createCaller(boolean isFetch) {
+    interimResponse = isFetch ? FETCH_INTERIM_RESPONSE : INTERIM_RESPONSE;
     RequestConnection connection = new RequestConnection();
     return new RemoteCaller(new CallerLease(connection), () -> !connection.isOpen());
   }
@@ -61,7 +67,7 @@ final class SenderPinger extends ChannelOutboundHandlerAdapter {
   void prepareResponse() {
     if (pingCount > COMMON_PREFIX.length()) {
       sendText(
-          INTERIM_RESPONSE.substring(Math.min(pingCount, INTERIM_RESPONSE.length())) + "\r\n\r\n");
+          interimResponse.substring(Math.min(pingCount, interimResponse.length())) + "\r\n\r\n");
     } else {
       skipCount = pingCount;
     }
@@ -101,9 +107,9 @@ final class SenderPinger extends ChannelOutboundHandlerAdapter {
       return;
     }
     if (!isAckPending) {
-      int index = Math.min(pingCount++, INTERIM_RESPONSE.length() - 1);
+      int index = Math.min(pingCount++, interimResponse.length() - 1);
       pingNanos = System.nanoTime();
-      sendText(INTERIM_RESPONSE.substring(index, index + 1));
+      sendText(interimResponse.substring(index, index + 1));
       isAckPending = true;
     } else if (nowNanos - pingNanos > ACK_TIMEOUT_NANOS) {
       channel.close();

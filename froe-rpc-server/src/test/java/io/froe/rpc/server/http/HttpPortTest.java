@@ -157,6 +157,20 @@ final class HttpPortTest {
   }
 
   @Test
+  void pingsAFetchClientWithoutStatus100() throws IOException {
+    Socket socket =
+        sendText("POST /hold HTTP/1.1\r\nSec-Fetch-Mode: cors\r\nConnection: close\r\n\r\n");
+    CallerLease lease = heldExchange.join().getCaller().lease();
+    lease.addCall();
+    for (int index = 0; index < 10; index++) {
+      lease.awaitConfirmation(System.nanoTime()).join();
+    }
+    heldResponse.complete(Response.NO_CONTENT);
+    assertThat(readAll(socket))
+        .matches("(?s)HTTP/1.1 102 Processing\r\nFroe-Ping: \\.+\r\n\r\nHTTP/1.1 204 .*");
+  }
+
+  @Test
   void confirmsATimeAfterThePreviousResponseOnlyByAPing() throws IOException {
     Socket socket = sendText("POST /echo HTTP/1.1\r\nHost: localhost\r\n\r\n");
     assertThat(readHead(socket)).startsWith("HTTP/1.1 200");
