@@ -12,4 +12,4 @@
 
 **Cost.** Reasoned: after a slow failure, one connection to each endpoint, and up to 200 ms after the first response.
 
-**Limit.** `froe-client` picks its first servers at random, so the order does not matter to the commands on tables. With 133 of 136 endpoints silent, `count` and `table list` had not ended after 45 s.
+**Later.** The commands on tables needed [a further fix](new-client-waits-for-silent-endpoints.md).

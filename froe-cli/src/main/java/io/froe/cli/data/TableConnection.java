@@ -4,7 +4,10 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.bigtable.v2.ReadRowsRequest;
 import com.google.bigtable.v2.Row;
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
 import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.rpc.Code;
 import io.froe.cli.command.ConnectionOptions;
@@ -30,6 +33,9 @@ public final class TableConnection implements AutoCloseable {
 
   /** Longer than the recovery of a server. */
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(90);
+
+  private static final Duration MAX_ROUTE_DELAY = Duration.ofSeconds(5);
+  private static final Duration ROUTE_CHECK_INTERVAL = Duration.ofMillis(10);
 
   /** Receives the rows of a scan in order. */
   public interface RowConsumer {
@@ -110,8 +116,24 @@ public final class TableConnection implements AutoCloseable {
       throw new FroeException(
           Code.UNAVAILABLE, "cannot connect to " + String.join(", ", endpoints));
     }
-    return FroeClient.create(endpoints, connection.readSettings())
-        .withTimeout(connection.getTimeout(DEFAULT_TIMEOUT));
+    Duration timeout = connection.getTimeout(DEFAULT_TIMEOUT);
+    FroeClient client = FroeClient.create(endpoints, connection.readSettings());
+    if (endpoints.size() > 1) {
+      awaitRoutes(client, Comparators.min(timeout, MAX_ROUTE_DELAY));
+    }
+    return client.withTimeout(timeout);
+  }
+
+  /**
+   * Until a client has routes, it sends calls to a random endpoint, which may be silent. After
+   * {@code timeout}, the command's first call reports why it has none.
+   */
+  private static void awaitRoutes(FroeClient client, Duration timeout) {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    while (client.getRoutingTable().getVersion() == null
+        && stopwatch.elapsed().compareTo(timeout) < 0) {
+      Uninterruptibles.sleepUninterruptibly(ROUTE_CHECK_INTERVAL);
+    }
   }
 
   /** Checks all but the first concurrently, because each silent host takes a connection timeout. */

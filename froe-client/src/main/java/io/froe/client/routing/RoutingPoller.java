@@ -40,6 +40,9 @@ public final class RoutingPoller implements RoutingSource, AutoCloseable {
   private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(200);
   private static final int MAX_TIMEOUT_DOUBLINGS = 4;
 
+  /** The polls of the source and of the second server find a running one of so few in time. */
+  private static final int MAX_SEQUENTIAL_ENDPOINTS = 3;
+
   private final Environment environment;
   private final ClientTransport transport;
   private final RoutingTable routingTable;
@@ -166,6 +169,7 @@ public final class RoutingPoller implements RoutingSource, AutoCloseable {
     // The timeout grows, so that a large snapshot eventually arrives over a slow network.
     Duration rpcTimeout =
         pollInterval.multipliedBy(1 + (2L << Math.min(failureCount / 2, MAX_TIMEOUT_DOUBLINGS)));
+    long startNanos = environment.getMonotonicNanos();
     fetchRoutes(endpoint, pollInterval, rpcTimeout)
         .whenComplete(
             (response, failure) -> {
@@ -186,10 +190,23 @@ public final class RoutingPoller implements RoutingSource, AutoCloseable {
               if (endpoint.equals(sourceEndpoint)) {
                 sourceEndpoint = chooseOtherEndpoint();
               }
+              if (failure != null
+                  && environment.getMonotonicNanos() - startNanos >= pollInterval.toNanos()) {
+                searchFirstSource();
+              }
               environment.schedule(
                   Backoff.computeDelay(environment, MIN_RETRY_DELAY, MAX_RETRY_DELAY, failureCount),
                   () -> pollSource(failureCount + 1));
             });
+  }
+
+  /** Without routes, asks all endpoints at once, since each silent one takes a timeout. */
+  private void searchFirstSource() {
+    if (!isClosed
+        && routingTable.getVersion() == null
+        && bootstrapEndpoints.size() > MAX_SEQUENTIAL_ENDPOINTS) {
+      bootstrapEndpoints.forEach(endpoint -> pollServer(endpoint, pollInterval));
+    }
   }
 
   /** The source may have hung, and a server that has given up a range knows its new route. */
@@ -245,6 +262,12 @@ public final class RoutingPoller implements RoutingSource, AutoCloseable {
         .thenApply(
             response -> {
               routingTable.getClusterVersion().acceptNumber(response.getClusterVersion());
+              // Before the first routes are visible, so that no call then goes to a silent source.
+              if (routingTable.getVersion() == null
+                  && response.getUpdatesCount() > 0
+                  && !response.getIsEvicted()) {
+                sourceEndpoint = endpoint;
+              }
               response.getUpdatesList().forEach(routingTable::apply);
               if (request.getNeedsConfirmation() && !isConfirmedSince(startNanos)) {
                 lastRefreshNanos = startNanos;
