@@ -11,3 +11,5 @@
 **Test.** `CsvLayoutTest.importsALineOfDashesOnlyWithAnOption`, and five cases of its other tests.
 
 **Cost.** A real row of only dashes needs `--data-line` or `--footer-lines 0`.
+
+A check of this fix found that a rule below a line of dash units was still stored. The check now repeats below the units; `findsHeaderAndFirstRow` has that case. It also found that `--footer-lines N` stores rules above the footer. That option states which lines are rows, so the manual now says so.

@@ -10,4 +10,6 @@
 
 **Test.** `SilentEndpointsTest` covers the client. The command's wait was checked on real processes: with the client's part alone, eight of ten commands behind 20 or 133 silent endpoints took 21 to 24 s. With both, eight of eight took 2.7 to 4.8 s. A first version of the wait still took 24 s in six of ten runs, because the routes became visible before their sender became the source.
 
-**Cost.** Reasoned: one connection to each endpoint after such a failure. With several endpoints, a command reports refused credentials or a missing coordinator up to 5 s later. A program's own table admin call before its client has routes can still go to a silent endpoint.
+**Cost.** Reasoned: one connection to each endpoint after such a failure. With several endpoints, a command reports refused credentials or a missing coordinator up to 5 s later.
+
+**Open.** A program's own table admin call before its client has routes can still go to a silent endpoint. Endpoints that refuse connections are still drawn at random, about ten a second: with 130 of 131 stopped, `count` took 2.4 to 26.6 s. Asking all after a few quick failures would fix that, and has not been tried: at a restart, every client would then connect to every server. `newClientFindsARunningServerAmongManyThatRefuse` is expected to fail.

@@ -75,11 +75,25 @@ record CsvTable(CSVFormat format, Entry header, List<Entry> rows) {
    * @throws IllegalArgumentException if a line may or may not be a row
    */
   int findDataLineNumber(int keyIndex, boolean isHeaderCertain) {
-    if (!rows.isEmpty()
-        && !rows.get(0).getField(keyIndex).isEmpty()
-        && FieldPatterns.isRule(rows.get(0).fields())) {
+    if (startsWithRule(keyIndex)) {
       return skipRule().findDataLineNumber(keyIndex, isHeaderCertain);
     }
+    int lineNumber = findLineNumberAfterUnits(keyIndex, isHeaderCertain);
+    CsvTable rest =
+        new CsvTable(
+            format, header, rows.stream().filter(row -> row.lineNumber() >= lineNumber).toList());
+    return rest.startsWithRule(keyIndex)
+        ? rest.findDataLineNumber(keyIndex, isHeaderCertain)
+        : lineNumber;
+  }
+
+  private boolean startsWithRule(int keyIndex) {
+    return !rows.isEmpty()
+        && !rows.get(0).getField(keyIndex).isEmpty()
+        && FieldPatterns.isRule(rows.get(0).fields());
+  }
+
+  private int findLineNumberAfterUnits(int keyIndex, boolean isHeaderCertain) {
     int recordCount =
         IntStream.range(0, getFieldCount()).map(this::measurePreamble).max().orElse(0);
     if (recordCount == 0) {

@@ -34,6 +34,7 @@ class CsvLayoutTest extends ImportFixture {
         "device,level\n,cm\n",
         "device,level\n,-\n",
         "device,level\n------,-----\n",
+        "device,level\n,-\n------,-----\n",
         "device,level\n==========,======\n,cm\n",
         "device,level\n[-],[furlong]\n",
         "device,level\nunit,µg/m³\n,Avg\n"
@@ -51,6 +52,7 @@ class CsvLayoutTest extends ImportFixture {
         arguments("station,ridge\ndevice,level\n", "--header-line", "2"),
         arguments("TOA5,mast,77\ndevice,level\n", "--header-line", "2"),
         arguments("device,level\nname,furlong\n", "--data-line", "3"),
+        arguments("device,level\n,cm\n------,-----\n", "--data-line", "4"),
         arguments("device,level\n-,-\n", "--data-line", "3"),
         arguments("device,level\n---,---\n", "--data-line", "3"),
         arguments("key,level\nA,V\n", "--data-line", "3"));
