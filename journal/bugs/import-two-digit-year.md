@@ -4,7 +4,7 @@
 
 **Symptom.** With `--timestamp-format M/d/yy`, a sample of `3/1/91` was stored in 2091, where it hides newer ones and never expires in time.
 
-**Cause.** Java's patterns `yy` and `uu` count from 2000.
+**Cause.** Java's patterns `yy`, `uu` and `YY` count from 2000. The first fix omitted `YY`, the week-based year.
 
 **Fix.** They count from 1950. The years 50 to 69 are refused as before 1970, and not stored a century late. The base does not follow the clock, so a repeated import writes the same cells.
 

@@ -21,7 +21,9 @@ import java.time.format.DateTimeParseException;
 import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalField;
 import java.time.temporal.TemporalQueries;
+import java.time.temporal.WeekFields;
 import java.time.zone.ZoneOffsetTransition;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -65,7 +67,12 @@ final class TimestampParser {
   /** The magnitudes of the negative offsets that a region has used since 1972. */
   private static final Pattern NEGATIVE_OFFSET = Pattern.compile("(0\\d|1[01]):[03]0|12:00");
 
-  private static final Pattern LITERAL_OR_YEAR = Pattern.compile("'[^']*'|y+|u+");
+  private static final Pattern LITERAL_OR_YEAR = Pattern.compile("'[^']*'|y+|u+|Y+");
+  private static final ImmutableMap<String, TemporalField> FIELDS_BY_TWO_DIGIT_YEAR =
+      ImmutableMap.of(
+          "yy", ChronoField.YEAR_OF_ERA,
+          "uu", ChronoField.YEAR,
+          "YY", WeekFields.of(Locale.ENGLISH).weekBasedYear());
 
   /** Java's 2000 would store 91 as 2091. With this one, 50 to 69 are refused as before 1970. */
   private static final int FIRST_TWO_DIGIT_YEAR = 1950;
@@ -330,14 +337,11 @@ final class TimestampParser {
     Matcher tokens = LITERAL_OR_YEAR.matcher(pattern);
     int start = 0;
     while (tokens.find()) {
-      if (tokens.group().equals("yy") || tokens.group().equals("uu")) {
+      TemporalField field = FIELDS_BY_TWO_DIGIT_YEAR.get(tokens.group());
+      if (field != null) {
         builder
             .appendPattern(pattern.substring(start, tokens.start()))
-            .appendValueReduced(
-                tokens.group().equals("yy") ? ChronoField.YEAR_OF_ERA : ChronoField.YEAR,
-                /* width= */ 2,
-                /* maxWidth= */ 2,
-                FIRST_TWO_DIGIT_YEAR);
+            .appendValueReduced(field, /* width= */ 2, /* maxWidth= */ 2, FIRST_TWO_DIGIT_YEAR);
         start = tokens.end();
       }
     }

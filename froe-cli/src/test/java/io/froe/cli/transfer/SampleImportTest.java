@@ -133,6 +133,8 @@ class SampleImportTest extends ImportFixture {
       textBlock =
           """
           3/1/91      | M/d/yy             | 1991
+          91-09-6     | YY-ww-e            | 1991
+          2091-09-5   | YYYY-ww-e          | 2091
           700301      | uuMMdd             | 1970
           3/1/49      | M/d/[yyyy][yy]     | 2049
           3/1/2091    | M/d/[yyyy][yy]     | 2091
