@@ -10,6 +10,6 @@
 
 The first fix counted all unavailable ranges at once while a live server was not connected. A move beside a disconnected server was then `critical`, and a connected server's unopened ranges still passed as `healthy`.
 
-**Test.** `VerdictBuilderTest.reportsRangesOfAnEarlierTermAtOnce` and `ignoresMovingRangeBesideADisconnectedServer`. The standby's rule was checked only on separate processes.
+**Test.** `VerdictBuilderTest.reportsRangesOfAnEarlierTermAtOnce` and `ignoresMovingRangeBesideADisconnectedServer`. `TermConditionTest` takes their input from a real coordinator. `VerdictBuilderTest.isDegradedAfterTakeoverUntilAKnownStandbyReports` covers the standby's rule.
 
 **Cost.** After a takeover, the verdict stays `critical` until every range has been reported as serving, and `degraded` until the standby's next report.

@@ -30,6 +30,7 @@ import java.util.stream.Stream;
 public record TermCondition(
     CoordinatorStatus status,
     DurabilityReport durability,
+    boolean hasScannedAllFiles,
     Duration catalogStall,
     Optional<Duration> unavailableDuration,
     Map<String, Integer> openRangeCountsByServer,
@@ -52,6 +53,7 @@ public record TermCondition(
     return new TermCondition(
         term.queries().getCoordinatorStatus(),
         term.replicas().getSummary(),
+        term.replicas().hasScannedAllFiles(),
         Comparators.max(term.log().getStallDuration(), term.log().getMirrorStallDuration()),
         term.queries().getUnavailableDuration(),
         term.queries().countOpenRanges(),

@@ -116,6 +116,11 @@ public final class ReplicaMonitor {
     verificationAges.startPolls();
   }
 
+  /** Returns whether {@link #getSummary} covers all files, which it does not early in a term. */
+  public boolean hasScannedAllFiles() {
+    return logCycle.hasScanned() && dataCycle.hasScanned();
+  }
+
   /** Returns the totals of the latest scans, without the list of files. */
   public DurabilityReport getSummary() {
     long nowNanos = environment.getMonotonicNanos();

@@ -52,6 +52,7 @@ final class ScanCycle {
   private long previousDurationNanos;
   private long startedCount;
   private boolean isRunning;
+  private boolean hasScanned;
   private @Nullable CompletableFuture<Void> queuedScan;
 
   /** {@code listener} gets the deficits after each scan. */
@@ -81,6 +82,10 @@ final class ScanCycle {
 
   long getMaxAgeSeconds() {
     return maxAgeSeconds;
+  }
+
+  boolean hasScanned() {
+    return hasScanned;
   }
 
   long getLastSuccessNanos() {
@@ -130,6 +135,7 @@ final class ScanCycle {
       FileScan scan, long startNanos, @Nullable Throwable failure, CompletableFuture<Void> result) {
     isRunning = false;
     if (failure == null) {
+      hasScanned = true;
       lastSuccessNanos = environment.getMonotonicNanos();
       replaceDeficits(scan.findDeficits(log));
       long durationNanos = lastSuccessNanos - startNanos;

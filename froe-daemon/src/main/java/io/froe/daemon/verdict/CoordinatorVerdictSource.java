@@ -53,6 +53,7 @@ public final class CoordinatorVerdictSource implements VerdictSource {
   private final List<MemberProbe> zooKeepers;
   private final long startNanos;
   private final Map<String, ReceivedReport> reportsByName = new ConcurrentHashMap<>();
+  private volatile ClusterVerdict lastActiveVerdict = ClusterVerdict.getDefaultInstance();
   private volatile long electionNanos;
   private volatile boolean isOtherElected;
   private volatile boolean knowsOtherCoordinator;
@@ -134,6 +135,13 @@ public final class CoordinatorVerdictSource implements VerdictSource {
   }
 
   @Override
+  public void acceptVerdict(ClusterVerdict verdict) {
+    if (verdict.hasCoordinator()) {
+      lastActiveVerdict = verdict;
+    }
+  }
+
+  @Override
   public CompletableFuture<ClusterVerdict> deriveVerdict(Optional<String> coordinatorFailure) {
     // A coordinator that has yielded keeps its term, but no server uses it.
     return coordinatorFailure.isPresent()
@@ -160,6 +168,7 @@ public final class CoordinatorVerdictSource implements VerdictSource {
     addProbes(builder);
     if (term.isPresent()) {
       builder.addTerm(term.get(), endpoint);
+      builder.addEarlierDeficits(term.get(), lastActiveVerdict);
       replication.addEvidence(builder);
     } else {
       builder.addMissingCoordinator(coordinatorFailure.orElseGet(this::describeTakeover));
@@ -168,8 +177,7 @@ public final class CoordinatorVerdictSource implements VerdictSource {
           .map(AwaitedHostsException::getHostsOf)
           .ifPresent(hosts -> builder.addAwaitedHosts("The catalog", hosts));
     }
-    addReports(
-        builder, term.isPresent(), coordinatorFailure.isEmpty() && hasExpired(electionNanos));
+    addReports(builder, coordinatorFailure.isEmpty() && hasExpired(electionNanos));
     return builder.buildVerdict();
   }
 
@@ -222,7 +230,7 @@ public final class CoordinatorVerdictSource implements VerdictSource {
         : List.of();
   }
 
-  private void addReports(VerdictBuilder builder, boolean isActive, boolean isComplete) {
+  private void addReports(VerdictBuilder builder, boolean isComplete) {
     reportsByName.values().removeIf(received -> hasExpired(received.timeNanos));
     List<NodeReport> reports = reportsByName.values().stream().map(ReceivedReport::report).toList();
     builder.addFullDisks(
@@ -236,12 +244,8 @@ public final class CoordinatorVerdictSource implements VerdictSource {
         .forEach(report -> serversByName.put(report.getName(), report.getServer()));
     builder.addServers(serversByName, isComplete);
     builder.addRollups(serversByName.values());
-    // After a takeover the standby is usually the failed predecessor, so it must report first.
-    if ((isActive || isComplete)
-        && knowsOtherCoordinator
-        && reports.stream().noneMatch(this::canTakeOver)) {
-      builder.addProblem(
-          Cause.NO_STANDBY_COORDINATOR, "No standby that can take over reports to %s.", name);
+    if (knowsOtherCoordinator && reports.stream().noneMatch(this::canTakeOver)) {
+      builder.addMissingStandby(isComplete);
     }
   }
 

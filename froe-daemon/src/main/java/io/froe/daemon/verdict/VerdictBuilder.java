@@ -83,11 +83,11 @@ final class VerdictBuilder {
     Duration validity = settings.get(LogSettings.DIRECTORY_CHECK_VALIDITY);
     Duration knownValidity = WriterTimeLimit.getValidity(settings, knownVersion);
     return "Reads and writes stop after "
-        + validity.toSeconds()
+        + knownValidity.toSeconds()
         + " s without one"
         + (knownValidity.equals(validity)
             ? "."
-            : ", or after " + knownValidity.toSeconds() + " s if an upgrade is not finalized.");
+            : " if an upgrade is not finalized, otherwise after " + validity.toSeconds() + " s.");
   }
 
   void addNameNodeSilence(Duration silence, String stopDelayDescription) {
@@ -184,6 +184,20 @@ final class VerdictBuilder {
     addTime(term.time());
   }
 
+  /** Keeps the deficits of {@code earlierVerdict} until {@code term} has scanned all files. */
+  void addEarlierDeficits(TermCondition term, ClusterVerdict earlierVerdict) {
+    if (term.hasScannedAllFiles()) {
+      return;
+    }
+    for (ClusterProblem problem : earlierVerdict.getProblemsList()) {
+      Cause cause = problem.getCause();
+      if ((cause == Cause.REPLICA_DEFICIT || cause == Cause.LAST_REPLICA)
+          && !problemsByCause.containsKey(cause)) {
+        addProblem(cause, "Files lacked a replica before the takeover, and await the next scan.");
+      }
+    }
+  }
+
   private void addTime(ClusterTime.Condition time) {
     if (isPersistent(time.unconfirmedDuration())
         && verdict.getCoordinator().getConnectedServerCount() > 0) {
@@ -248,6 +262,19 @@ final class VerdictBuilder {
               .filter(server -> !server.getValue().getOverload().isEmpty())
               .map(server -> server.getKey() + " (" + server.getValue().getOverload() + ")")
               .toList());
+    }
+  }
+
+  /**
+   * Follows {@link #addTerm}, if there is a term. After a takeover the standby is usually the
+   * failed predecessor, so an active coordinator does not wait for {@code isComplete}.
+   */
+  void addMissingStandby(boolean isComplete) {
+    if (verdict.hasCoordinator() || isComplete) {
+      addProblem(
+          Cause.NO_STANDBY_COORDINATOR,
+          "No standby that can take over reports to %s.",
+          verdict.getSource());
     }
   }
 

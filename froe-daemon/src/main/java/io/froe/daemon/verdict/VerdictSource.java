@@ -12,6 +12,9 @@ public interface VerdictSource {
   /** Adds the report of a process for which this one is the elected coordinator. */
   default void acceptReport(NodeReport report) {}
 
+  /** Receives each verdict that this process has polled, from any source. */
+  default void acceptVerdict(ClusterVerdict verdict) {}
+
   /**
    * Derives a verdict from the evidence of this process.
    *

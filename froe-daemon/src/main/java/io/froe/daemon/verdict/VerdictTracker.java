@@ -109,7 +109,12 @@ public final class VerdictTracker extends VerdictServiceGrpc.VerdictServiceImplB
   private CompletableFuture<ClusterVerdict> fetchVerdict(boolean needsRefresh) {
     return source
         .thenCompose(ownSource -> askElectedCoordinator(ownSource, needsRefresh))
-        .thenApply(verdict -> lastVerdict = verdict);
+        .thenApply(
+            verdict -> {
+              source.join().acceptVerdict(verdict);
+              lastVerdict = verdict;
+              return verdict;
+            });
   }
 
   private CompletableFuture<ClusterVerdict> askElectedCoordinator(

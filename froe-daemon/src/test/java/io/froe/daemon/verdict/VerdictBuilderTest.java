@@ -2,6 +2,7 @@ package io.froe.daemon.verdict;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.froe.coordinator.admin.TermCondition;
 import io.froe.coordinator.session.ClusterTime;
 import io.froe.hdfs.client.HdfsStatus;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class VerdictBuilderTest {
@@ -39,6 +41,7 @@ final class VerdictBuilderTest {
 
   private final VerdictBuilder builder = new VerdictBuilder("coordinator-0");
   private int connectedServerCount = 2;
+  private boolean hasScannedAllFiles = true;
 
   @Test
   void ignoresMovingRangeAndShortStall() {
@@ -124,7 +127,8 @@ final class VerdictBuilderTest {
   @ParameterizedTest
   @CsvSource({
     "6, 'stop after 630 s without one.'",
-    "0, 'stop after 630 s without one, or after 20 s if an upgrade is not finalized.'"
+    "5, 'stop after 20 s without one if an upgrade is not finalized, otherwise after 630 s.'",
+    "0, 'stop after 20 s without one if an upgrade is not finalized, otherwise after 630 s.'"
   })
   void statesDurationAfterWhichRequestsNeedNameNode(int knownVersion, String expectedText) {
     ClusterVersion version = new ClusterVersion();
@@ -157,6 +161,42 @@ final class VerdictBuilderTest {
     assertVerdict(Level.CRITICAL, Cause.NO_COORDINATOR);
     builder.addServers(Map.of(), /* isComplete= */ true);
     assertVerdict(Level.DOWN, Cause.NO_COORDINATOR, Cause.NO_SERVER);
+  }
+
+  @Test
+  void isDegradedAfterTakeoverUntilAKnownStandbyReports() {
+    addTerm(10, Duration.ZERO, List.of());
+    builder.addMissingStandby(/* isComplete= */ false);
+    assertVerdict(Level.DEGRADED, Cause.NO_STANDBY_COORDINATOR);
+  }
+
+  @Test
+  void missesStandbyDuringTakeoverOnlyAfterItHadTimeToReport() {
+    builder.addMissingCoordinator("it is taking over");
+    builder.addMissingStandby(/* isComplete= */ false);
+    assertVerdict(Level.CRITICAL, Cause.NO_COORDINATOR);
+    builder.addMissingStandby(/* isComplete= */ true);
+    assertVerdict(Level.CRITICAL, Cause.NO_COORDINATOR, Cause.NO_STANDBY_COORDINATOR);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REPLICA_DEFICIT", "LAST_REPLICA"})
+  void keepsDeficitOfAnEarlierTermUntilTheFirstScan(Cause cause) {
+    ClusterProblem deficit = Problems.createProblem(cause, "deficit");
+    ClusterVerdict earlierVerdict =
+        ClusterVerdict.newBuilder()
+            .addProblems(deficit)
+            .addProblems(Problems.createProblem(Cause.DISK_FULL, "full"))
+            .build();
+    builder.addEarlierDeficits(addTerm(10, Duration.ZERO, List.of()), earlierVerdict);
+    assertVerdict(Level.HEALTHY);
+
+    hasScannedAllFiles = false;
+    TermCondition term = addTerm(10, Duration.ZERO, List.of());
+    builder.addEarlierDeficits(term, ClusterVerdict.getDefaultInstance());
+    assertVerdict(Level.HEALTHY);
+    builder.addEarlierDeficits(term, earlierVerdict);
+    assertVerdict(deficit.getLevel(), cause);
   }
 
   @Test
@@ -217,7 +257,8 @@ final class VerdictBuilderTest {
     assertVerdict(level, cause);
   }
 
-  private void addTerm(
+  @CanIgnoreReturnValue
+  private TermCondition addTerm(
       int servingRangeCount,
       @Nullable Duration unavailableDuration,
       List<RecoveryStatus> recoveries) {
@@ -228,10 +269,11 @@ final class VerdictBuilderTest {
             .setRangeCount(10)
             .setServingRangeCount(servingRangeCount)
             .build();
-    builder.addTerm(
+    TermCondition term =
         new TermCondition(
             status,
             DurabilityReport.getDefaultInstance(),
+            hasScannedAllFiles,
             Duration.ZERO,
             Optional.ofNullable(unavailableDuration),
             Map.of("a", 3, "b", 7),
@@ -240,8 +282,9 @@ final class VerdictBuilderTest {
             List.of(),
             List.of(),
             List.of(),
-            time),
-        "host:1");
+            time);
+    builder.addTerm(term, "host:1");
+    return term;
   }
 
   private void assertVerdict(Level expectedLevel, Cause... expectedCauses) {

@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A coordinator that cannot take over during an outage passes the election to another. */
 final class VerdictHandoverTest {
@@ -31,6 +32,7 @@ final class VerdictHandoverTest {
   private final SimulatedNetwork network = new SimulatedNetwork(simulation);
   private final SimulatedLockService lockService =
       new SimulatedLockService(simulation, Duration.ofSeconds(10));
+  private final Node predecessor;
   private final Node successor;
 
   private final class Node implements VerdictSource {
@@ -68,7 +70,7 @@ final class VerdictHandoverTest {
   }
 
   VerdictHandoverTest() throws IOException {
-    Node predecessor = new Node("predecessor", Level.DOWN, Cause.NO_SERVER);
+    predecessor = new Node("predecessor", Level.DOWN, Cause.NO_SERVER);
     successor = new Node("successor", Level.CRITICAL, Cause.NO_COORDINATOR);
     predecessor.locks.yieldLeadership();
     simulation.runFor(Duration.ofSeconds(2));
@@ -94,6 +96,20 @@ final class VerdictHandoverTest {
     successor.verdict.getCoordinatorBuilder().setIsActive(true);
 
     assertThat(fetchVerdict().getLevel()).isEqualTo(Level.CRITICAL);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/takeover-hides-replica-deficit.md",
+      withExceptions = AssertionError.class)
+  void dropsVerdictOfAnotherCoordinatorAtItsElection() {
+    Optional<String> previousEndpoint = predecessor.tracker.getElectedEndpoint();
+    successor.locks.yieldLeadership();
+    simulation.runUntil(
+        () -> !predecessor.tracker.getElectedEndpoint().equals(previousEndpoint),
+        Duration.ofMinutes(1));
+
+    assertThat(predecessor.tracker.getLastVerdict().getSource()).isNotEqualTo("successor");
   }
 
   private ClusterVerdict fetchVerdict() throws IOException {

@@ -1,5 +1,6 @@
 package io.froe.testing.simulation;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,6 +21,7 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class ReplicaMonitorTest {
   private final SimulatedCluster.Builder builder =
@@ -74,6 +76,23 @@ final class ReplicaMonitorTest {
     assertThat(checkReplicas().getDeficitsList())
         .map(ReplicaDeficit::getPath)
         .containsExactly(path);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/takeover-hides-replica-deficit.md",
+      withExceptions = AssertionError.class)
+  void reportsDeficitDirectlyAfterTakeover() throws IOException {
+    startCluster(builder.setCoordinatorCount(2));
+    table.flushRanges("");
+    cluster.getHdfs().connectDirectly().delete(cluster.getHdfs().listFiles("/data/").get(0));
+    checkState(checkReplicas().getDeficitCount() == 1);
+
+    cluster.awaitActiveCoordinator().crash();
+    String successor = cluster.awaitActiveCoordinator().getName();
+    runForSeconds(5);
+
+    assertThat(readGauge(successor, "deficit.files")).isEqualTo(1);
   }
 
   @Test
