@@ -12,4 +12,4 @@
 
 **Cost.** Reasoned: one connection to each endpoint after such a failure. With several endpoints, a command reports refused credentials or a missing coordinator up to 5 s later.
 
-**Open.** A program's own table admin call before its client has routes can still go to a silent endpoint. Endpoints that refuse connections are still drawn at random, about ten a second: with 130 of 131 stopped, `count` took 2.4 to 26.6 s. Asking all after a few quick failures would fix that, and has not been tried: at a restart, every client would then connect to every server. `newClientFindsARunningServerAmongManyThatRefuse` is expected to fail.
+**Open.** A program's own table admin call before its client has routes can still go to a silent endpoint. Endpoints that refuse connections are still drawn at random, about ten a second: with 130 of 131 stopped, `count` took 2.4 to 26.6 s. Asking all after a few quick failures would fix that, and has not been tried: at a restart, every client would then connect to every server. `newClientFindsARunningServerAmongManyThatRefuse` is expected to fail. With two of three endpoints silent, the client does not ask all at once, and 2 of 58 commands took 22 s.
