@@ -30,6 +30,22 @@ A second check unmounted one of two disks of three running DataNodes. HDFS's dis
 
 **Test.** `MountLocationTest`, and `DataNodeChangesIT.exitsWithoutItsOnlyDiskAndFormatsOnlyAMountedOne`, which stores the record itself because a test cannot mount. With real mounts, three DataNodes were killed and restarted while unmounted. Before the fix, 12 files had no replica. After it, the nodes exited until the remount, and no file or acknowledged write was lost.
 
-**Cost.** The directory `/froe-mounts-1` in HDFS, which earlier releases ignore. A disk that is removed for good needs another disk at its mount point, or another path in the DataNode's settings.
+**Cost.** The directory `/froe-mounts-1` in HDFS, which earlier releases ignore.
 
 **Limit.** There is no record before a DataNode's first start with this release, at a new address, or for [one that is no superuser](datanode-needs-superuser.md). A mount point that an earlier release has formatted is accepted.
+
+## The guard refused a new disk, and missed three unmounts
+
+**Found by.** An independent check of that fix.
+
+**Symptom.** An empty DataNode never started if its disk was now a bind mount of a subdirectory, or the root disk. And blocks still went to a mount point: behind a container's bind mount of a subvolume, where the original of a copied data directory remained, and after an unmount while the starting node waited for a NameNode.
+
+**Cause.** The mount table cannot tell those new layouts from an unmount. The guard compared only the paths' suffixes, skipped formatted directories, and checked once.
+
+**Fix.** A directory is refused if it is now on a mount above its recorded one, or has another path within its file system, unless it is formatted and has the latest disk counter. The message names the file `accept-mount`, with which the operator accepts the directory. The node deletes that file once it has stored the new location. It also exits if a location changes before HDFS has started.
+
+**Test.** `MountGuardTest`, and the integration test above.
+
+**Cost.** An empty or outdated directory with such a new layout needs that file. By reasoning, a start makes one more call to the NameNode for each formatted directory.
+
+**Limit.** Two paths within a file system count as equal if they differ in only one name after the first, so that a recreated container's new volume needs no operator. A subvolume `/srv/a` that the host mounts at `/srv/b` therefore stays undetected behind a bind mount: `MountGuardTest.refusesAnUnmountedSubvolumeWhosePathDiffersInOneName` is expected to fail. By reading, a running node misses a lazy unmount that uncovers a formatted directory, so delete the original of a copied one.

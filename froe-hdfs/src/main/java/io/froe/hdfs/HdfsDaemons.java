@@ -334,14 +334,15 @@ public final class HdfsDaemons {
     awaitPeers("NameNodes", nameNodes, Ports::isListening, 1);
     configureAccess("datanode", configuration.get("dfs.datanode.hostname"));
     Configuration clientConfiguration = HdfsDefaults.createClientConfiguration(settings);
-    DataNodeRegistry registry =
-        new DataNodeRegistry(
-            new DFSClient(FileSystem.getDefaultUri(clientConfiguration), clientConfiguration));
-    MountGuard mountGuard = new MountGuard(registry, configuration);
+    DFSClient client =
+        new DFSClient(FileSystem.getDefaultUri(clientConfiguration), clientConfiguration);
+    DataNodeRegistry registry = new DataNodeRegistry(client);
+    MountGuard mountGuard = MountGuard.createGuard(client, configuration);
     DataDirectories blockDirectories = DataDirectories.openDirectories(configuration, mountGuard);
     mountGuard.startPublishing();
     DeclaredDiskGuard declarationGuard = new DeclaredDiskGuard(registry, blockDirectories.paths());
     declarationGuard.setAsideDeclaredDisks();
+    mountGuard.checkLocationsUnchanged();
     DiskRollbackGuard.protectDirectories(
         settings,
         blockDirectories.paths(),
@@ -349,6 +350,7 @@ public final class HdfsDaemons {
         DataDirectories.resolveHost(configuration));
     new MetadataSyncer(blockDirectories.paths()).startSyncing();
     DataNodeVersions.stateVersions();
+    mountGuard.checkLocationsUnchanged();
     DataNode dataNode = DataNode.instantiateDataNode(new String[0], configuration);
     ReplicaLossCheck lossCheck = new ReplicaLossCheck(dataNode, blockDirectories);
     boolean isGuarded =
@@ -368,7 +370,13 @@ public final class HdfsDaemons {
     declarationGuard.startChecks(dataNode);
     VolumeMonitor volumeMonitor = new VolumeMonitor(dataNode, mountGuard);
     volumeMonitor.startMonitoring();
+    boolean isStarted = false;
     while (dataNode.isDatanodeUp()) {
+      // HDFS formats in another thread, after its handshake with a NameNode.
+      if (!isStarted) {
+        isStarted = dataNode.isDatanodeFullyStarted();
+        mountGuard.checkLocationsUnchanged();
+      }
       declarationGuard.checkNotDeclared();
       volumeMonitor.checkEnoughVolumes();
       Thread.sleep(LIVENESS_INTERVAL_MILLIS);

@@ -247,6 +247,16 @@ public final class DiskRollbackGuard {
     }
   }
 
+  /** Returns 0 if none is published. */
+  static long readPublishedCounter(DFSClient client, String diskId) throws IOException {
+    try {
+      byte[] value = client.getXAttrs(getCounterPath(diskId)).get(COUNTER_ATTRIBUTE);
+      return value == null ? 0 : Longs.fromByteArray(value);
+    } catch (FileNotFoundException e) {
+      return 0;
+    }
+  }
+
   private static String getCounterPath(String diskId) {
     return COUNTER_DIRECTORY + "/" + diskId;
   }

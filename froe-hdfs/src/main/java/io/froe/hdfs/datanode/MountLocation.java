@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * Where a directory is in the mount table. A replaced disk keeps both values.
@@ -61,16 +62,26 @@ record MountLocation(Path mountPoint, Path internalPath) {
   }
 
   /**
-   * Returns whether this is on the file system that contains the mount point of {@code former}. In
-   * a container, only {@link #internalPath} shows that the host has not mounted the disk.
+   * Returns whether this may be on the file system that contains the mount point of {@code former}.
+   * In a container, only {@link #internalPath} shows that the host has not mounted the disk.
    */
   boolean isBeneathMountOf(MountLocation former) {
-    if (!mountPoint.equals(former.mountPoint)) {
-      return former.mountPoint.startsWith(mountPoint);
+    return mountPoint.equals(former.mountPoint)
+        ? !hasEquivalentInternalPath(former.internalPath)
+        : former.mountPoint.startsWith(mountPoint);
+  }
+
+  /** One name after the first may differ: a recreated container's volume has a generated one. */
+  private boolean hasEquivalentInternalPath(Path other) {
+    if (internalPath.getNameCount() != other.getNameCount()) {
+      return false;
     }
-    int nameCount = former.internalPath.getNameCount();
-    return internalPath.getNameCount() > nameCount
-        && (nameCount == 0 || internalPath.endsWith(former.internalPath.subpath(0, nameCount)));
+    int[] differingIndexes =
+        IntStream.range(0, other.getNameCount())
+            .filter(index -> !internalPath.getName(index).equals(other.getName(index)))
+            .toArray();
+    return differingIndexes.length == 0
+        || (differingIndexes.length == 1 && differingIndexes[0] > 0);
   }
 
   private static Path resolveLinks(Path path) throws IOException {

@@ -473,9 +473,11 @@ class DataNodeChangesIT {
     assertThatThrownBy(() -> hdfs.cluster.awaitListening(node.name(), TIMEOUT))
         .hasMessageContaining("its disk is not mounted");
     assertThat(volume.resolve("current/VERSION")).doesNotExist();
-    registry.storeMountLocation(ipcAddress, volume, actualLocation);
+    Path marker = Files.createFile(Files.createDirectories(volume).resolve("accept-mount"));
     hdfs.startNodes(List.of(node));
     assertLossReported(replicas);
+    Polling.waitUntil("the marker is deleted", TIMEOUT, () -> !Files.exists(marker));
+    assertThat(registry.getMountLocation(ipcAddress, volume)).isEqualTo(actualLocation);
   }
 
   private long countBlockFiles(String name) throws IOException {
