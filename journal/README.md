@@ -17,6 +17,8 @@
 | [The heal of a rack on 400 servers](measurements/rack-heal-on-400-servers.md) | From 6.6 s to 3.35 s, and from 15 s to 8.9 s with the control roles. Busy hosts and the event thread bound the rest |
 | [The last runs on 400 servers](measurements/last-run-on-400-servers.md) | File opens and route pages stalled a power loss, and a successor missed its standbys. Starved hosts bound the rest |
 | [Checks of the fixes of recoveries](measurements/checks-of-recovery-fixes.md) | What held, the regressions, the leads and the changed tests |
+| [The last checks of the bug round](measurements/last-checks.md) | The finds, the leads, and the promises on the final code |
+| [Review of the promises](measurements/review-of-promises.md) | Each weakened promise and contradiction, and its state |
 | [Checks of those changes](measurements/checks-of-heal-changes.md) | Four regressions, the remaining leads, and the tests that became less strict |
 | [Round trips of a seal](decisions/seal-round-trips.md) | A rename and one listing, for any number of files |
 | [A warm takeover](decisions/warm-takeover.md) | A standby reads the log's tail itself, without the NameNode |
@@ -177,16 +179,22 @@
 ## Open bugs
 
 - [An abandoned collector request could replace a later write](bugs/abandoned-collector-request.md)
+- [After a clock steps back, a read depends on compactions](bugs/backward-step-shows-compaction.md)
 - [The numbered retry of a batch with thousands of entries for one row times out](bugs/batch-retry-times-out.md)
 - [A bulk write of Google's Java client erased a later write after `cancel(false)`](bugs/cancelled-bulk-erases-write.md)
+- [Among too many ReadChangeStream calls, one can wait long for its turn](bugs/change-call-turns-are-unordered.md)
 - [A coordinator's crash during a change holds that table or range until the takeover](bugs/change-waits-for-takeover.md)
+- [The history checker overloaded itself, and hid violations](bugs/checker-overloads-itself.md)
 - [A DataNode reported intact replicas as lost after a second rollback, or as a clone](bugs/cloned-datanode-reports-loss.md)
-- [A DataNode that is no HDFS superuser deletes no segment](bugs/datanode-needs-superuser.md)
+- [A CSV export that has lost whole lines imported as complete](bugs/csv-export-lacks-row-count.md)
+- [A DataNode that was no HDFS superuser deleted no segment](bugs/datanode-needs-superuser.md)
 - [A write of the Bigtable API can appear after a read that followed its call](bugs/delayed-write-follows-read.md)
 - [The drain of a server with early writes waits for the seal](bugs/drain-waits-for-seal.md)
+- [An extended lease outlasts the client's delay of 1 s](bugs/extended-lease-outlasts-delay.md)
 - [After a power loss, one unreadable replica blocks the seal](bugs/failed-volume-blocks-seal.md)
 - [A write that ended its server could reach every server](bugs/fatal-write-reaches-every-owner.md)
 - [Five unrelated kills during one range's recovery closed it for 5 minutes](bugs/five-kills-isolate-range.md)
+- [Two sites gave one family ID to different families](bugs/forced-promotions-use-family-ids.md)
 - [On disks that were full to the last byte, no table could be deleted](bugs/full-disks-block-deletion.md)
 - [Full scratch disks block a recovery](bugs/full-scratch-disks-block-recovery.md)
 - [One timestamp in nanoseconds fails a query for all rows](bugs/future-sample-fails-query.md)
@@ -195,13 +203,17 @@
 - [Without a NameNode, a server that has used up its open log files stops writing](bugs/last-log-file-needs-namenode.md)
 - [Servers that returned late stayed almost empty](bugs/late-servers-stay-empty.md)
 - [Logs kept replacing their files while all DataNodes were slow](bugs/logs-sustain-overload.md)
+- [A read of metrics that waited for an accepted loss missed series](bugs/metric-read-spans-loss.md)
 - [A NameNode whose host dropped only full-size packets was not replaced](bugs/namenode-host-drops-large-packets.md)
 - [After a crash, new change readers and the first flush wait for the whole log](bugs/new-change-readers-wait-for-split.md)
+- [Commands on tables waited for silent endpoints](bugs/new-client-waits-for-silent-endpoints.md)
+- [Node's PartialFailureError omits entries that were never written](bugs/node-partial-failure-omits-entries.md)
 - [One call of Google's Node client can store its value as two versions](bugs/node-retry-adds-version.md)
 - [Retries of the Node client restore deleted rows if its calls share one options object](bugs/node-shared-options-restore-deleted.md)
 - [The oldest summaries of a rollup can be partial](bugs/oldest-summaries-are-partial.md)
-- [An isolated write also blocks other writes of its row and size](bugs/other-large-write-is-isolated.md)
+- [An isolated write also blocked other writes of its row and size](bugs/other-large-write-is-isolated.md)
 - [After an outage of over a minute, some deletes wait for the operator](bugs/outage-needs-accept-time.md)
+- [A stopping server resets the connections in its accept queue](bugs/port-close-resets-connection.md)
 - [After a reboot, DataNodes that could be clones delay all writes until the seal](bugs/possible-clones-delay-early-writes.md)
 - [One call of a Google Python client can be applied twice](bugs/python-retry-applies-twice.md)
 - [The pages that a query read ahead ended the server, or failed the query](bugs/query-read-ahead-exhausts-memory.md)
@@ -209,13 +221,17 @@
 - [The replicas on a disk that was removed from a running DataNode stayed counted](bugs/removed-volume-stays-counted.md)
 - [After a whole restart, requests that need the time wait for most servers](bugs/restart-waits-for-clock-quorum.md)
 - [A retried batch applied a row's entries in reverse](bugs/retried-batch-is-reversed.md)
-- [`rolling restart` accepts a standby coordinator that reaches no DataNode](bugs/rolling-accepts-standby-without-datanodes.md)
+- [In a rollback, `rolling` accepts a standby that cannot read the catalog](bugs/rollback-accepts-unusable-standby.md)
 - [A flush of samples with long keys makes a range unreadable, or ends its servers](bugs/root-index-exhausts-heap.md)
+- [A simulated run can end without any server](bugs/simulation-fences-all-servers-at-end.md)
 - [On a slow link, one client's writes deferred each other](bugs/slow-link-defers-own-writes.md)
 - [A timeout of a dependent stage dropped a page of changes or rows](bugs/stage-timeout-drops-changes.md)
+- [A takeover hid a replica deficit until the first scan (partly open)](bugs/takeover-hides-replica-deficit.md)
 - [Two empty JournalNodes copied a lagging third, and HDFS rolled back](bugs/two-empty-journals-roll-back.md)
 - [A new write with an unstamped API token waits for the seal](bugs/unstamped-token-waits-for-seal.md)
 - [After an upgrade with one DataNode lost, the cluster waited and named no remedy](bugs/upgrade-needs-every-datanode.md)
+- [The verdict does not name a DataNode's failed volume](bugs/verdict-omits-failed-volume.md)
+- [Wrong clocks on most servers deleted cells early](bugs/wrong-clocks-on-most-servers.md)
 
 ## Fixed bugs
 
@@ -224,6 +240,7 @@
 - [`accept-loss` discarded a closed file that HDFS had copied to a stopped DataNode](bugs/accept-loss-ignores-copied-replica.md)
 - [With `namenode.accept-old-disk`, safe mode never ended](bugs/accept-old-disk-stays-in-safe-mode.md)
 - [Admin commands gave up before they tried a running server](bugs/admin-skips-running-endpoints.md)
+- [Admin commands waited for each silent endpoint in turn](bugs/admin-waits-for-silent-endpoints.md)
 - [The text `12345678` added 3544952156018063160 to a sum](bugs/aggregate-text-read-as-binary.md)
 - [`ORDER BY` used the wrong one of two names that differ by case](bugs/alias-hides-other-case-column.md)
 - [Servers miss or leave a new coordinator](bugs/announcement-precedes-activation.md)
@@ -253,7 +270,6 @@
 - [`LOWER` and `UPPER` held threads long after their query had ended](bugs/case-mapping-ignores-cancellation.md)
 - [A rollup of a rollup stopped without the progress table](bugs/chained-rollup-needs-progress-table.md)
 - [A coarse sum was absent if one finer sum overflowed](bugs/chained-sum-is-absent.md)
-- [Among too many ReadChangeStream calls, one can wait long for its turn](bugs/change-call-turns-are-unordered.md)
 - [ReadChangeStream calls stopped advancing when their memory budget was full](bugs/change-calls-starve-polls.md)
 - [A clock that had been ahead hid the loss of changes from their reader](bugs/change-loss-hidden-by-clock.md)
 - [A change position could follow an edit that a crash then lost](bugs/change-position-follows-unsynced-edit.md)
@@ -279,6 +295,7 @@
 - [After all servers crashed, a third of them got every range](bugs/cold-start-skips-startup-wait.md)
 - [Without a cluster time, the collectors' port trusted the server's clock](bugs/collectors-use-unconfirmed-clock.md)
 - [A command could take a finalized cluster for an old one](bugs/command-precedes-cluster-version.md)
+- [Three commands printed data and had no `--json`](bugs/commands-without-json.md)
 - [A damaged or foreign commit record stopped a NameNode and the JournalNodes](bugs/commit-record-unchecked.md)
 - [A time-range delete and a compaction removed other cells from a pending backup](bugs/compacted-delete-expires-backup-cells.md)
 - [An operator's compaction blocked backups, undeletes and log repairs](bugs/compaction-blocks-backup.md)
@@ -298,7 +315,6 @@
 - [The retry of a write with many cells blocked its row, or failed with `FAILED_PRECONDITION`](bugs/costly-retry-blocks-row.md)
 - [A cluster whose directory was moved while it ran never served again](bugs/counter-advances-off-its-disk.md)
 - [A CSV export and import changed an aggregate whose bytes spell a number](bugs/csv-export-aggregate-text.md)
-- [A CSV export that has lost whole lines imported as complete](bugs/csv-export-lacks-row-count.md)
 - [A line that was cut inside a string took the following lines with it](bugs/cut-string-swallows-lines.md)
 - [A DataNode that moves at a restore, and is restored again, keeps the cluster waiting](bugs/datanode-moved-at-restore.md)
 - [A write that a dead server had logged was ordered before an earlier one](bugs/dead-owner-logs-late-write.md)
@@ -337,6 +353,7 @@
 - [`backup export --verify` replaced a good export after a restore of the catalog](bugs/export-replaced-by-retaken-backup.md)
 - [An export replaced a symbolic link whose target did not exist](bugs/export-replaces-dangling-link.md)
 - [`export` erased a file that it should append to, and widened a file's mode](bugs/export-replaces-destination.md)
+- [`backup export` replaced the manifest of another backup whose checksum file was damaged](bugs/export-replaces-unverified-manifest.md)
 - [Stored text reached the terminal as control sequences](bugs/export-text-not-inert.md)
 - [`backup export --verify` repaired nothing on HDFS](bugs/export-verify-fails-on-hdfs.md)
 - [`backup export --verify` passed a copy that could not be imported](bugs/export-verify-keeps-bad-manifest.md)
@@ -349,6 +366,7 @@
 - [A finalization succeeded although a server had not heard of it](bugs/finalization-misses-server.md)
 - [One truncated, finalized replica overruled two intact ones](bugs/finalized-replica-truncated.md)
 - [After a full restart, the first server got all ranges](bugs/first-server-gets-all-ranges.md)
+- [A sum of doubles that overflowed stopped a rollup](bugs/float-overflow-stops-rollup.md)
 - [A floating-point `SUM` lost whole values](bugs/float-sum-cancels.md)
 - [A recovery's NameNode calls queued behind all flushes](bugs/flushes-delay-namenode-calls.md)
 - [A replica skipped its copy after both sites were forced](bugs/forced-draining-primary-skips-copy.md)
@@ -378,9 +396,11 @@
 - [`import` wrote unchecked lines of a file that changed](bugs/import-rereads-changed-file.md)
 - [An import skipped a damaged last row, and moved late samples by an hour](bugs/import-skips-damaged-last-row.md)
 - [A column of lists or composite keys was taken for the columns of a CSV file](bugs/import-splits-list-column.md)
+- [`import` stored the rule below a header as a row](bugs/import-stores-header-rule.md)
 - [`import` stored totals and statistics as rows](bugs/import-stores-statistics.md)
 - [`import` stored a line of unknown units as a sample](bugs/import-stores-units-line.md)
 - [`import` read the time in `2025-03-01-0930` as an offset](bugs/import-time-read-as-offset.md)
+- [`import` read the year 91 as 2091](bugs/import-two-digit-year.md)
 - [`import` selected the wrong delimiter for a valid file](bugs/import-wrong-delimiter.md)
 - [`import` stored timestamps with a zone name 1 to 10 hours wrong](bugs/import-zone-abbreviation.md)
 - [An owner applied a direct batch with surplus cells or too few tokens](bugs/inconsistent-direct-batch.md)
@@ -407,6 +427,7 @@
 - [A cell near the size limit keeps a former primary from rejoining](bugs/large-cell-blocks-rejoin.md)
 - [Concurrent large reads of metrics failed each other](bugs/large-metric-reads-fail-each-other.md)
 - [A write whose postings could never fit got 503 forever](bugs/large-postings-retry-forever.md)
+- [A large rejected record stops the Kafka feed](bugs/large-rejected-record-stops-kafka-feed.md)
 - [The numbered retry of a very large batch is partly refused as overload](bugs/large-retry-refused.md)
 - [A large row could not be read while another scan ran on its server](bugs/large-row-read-evicted.md)
 - [Deleting one series stopped a rollup for good](bugs/large-summary-row-stops-rollup.md)
@@ -418,6 +439,7 @@
 - [An abandoned warm-up leaked the replay budget, and a later cold recovery never ended](bugs/leaked-replay-budget.md)
 - [ListBackups listed an older, imported backup first](bugs/list-backups-order.md)
 - [The SQL page listed functions without their restrictions](bugs/listed-functions-refused.md)
+- [With TLS, a collector could not verify the load balancer](bugs/load-balancer-certificate-name.md)
 - [`log dump` exited with 0 although a log file was missing](bugs/log-dump-ignores-gap.md)
 - [A healthy log moved to a segment that the silent rack had broken](bugs/log-moves-to-broken-standby.md)
 - [A DropRowRange with a prefix of 64 KiB was logged, and could never be replayed](bugs/long-drop-prefix.md)
@@ -425,11 +447,11 @@
 - [A long list of keys gave one row for each page](bugs/long-key-list-reads-one-row-per-page.md)
 - [A test of accepted losses corrupted a file without edits](bugs/loss-test-corrupted-no-edit.md)
 - [A loss in a fine rollup replaced a complete coarse summary](bugs/lost-summaries-make-coarse-partial.md)
+- [A `dfs.batched.ls.limit` below 100 failed the opens of data files](bugs/low-listing-limit-fails-opens.md)
 - [Saturated servers were fenced during the recovery from a power loss](bugs/mass-recovery-fences-busy-servers.md)
 - [`--max-age 6M` meant six minutes](bugs/max-age-uppercase-m.md)
 - [The label API refused Prometheus's maximal time](bugs/maximal-end-is-refused.md)
 - [After a merge, a replica can change a GC rule before earlier writes](bugs/merged-ranges-misplace-rule-change.md)
-- [A read of metrics that waited for an accepted loss missed series](bugs/metric-read-spans-loss.md)
 - [The deletion of old mirror files stopped assignments and table changes](bugs/mirror-cleanup-blocks-recovery.md)
 - [The closed segments of the mirror's log never regained a replica](bugs/mirror-log-not-repaired.md)
 - [Under a stalled mirror, coordinators replaced each other every 20 s](bugs/mirror-stall-replaces-coordinators.md)
@@ -450,6 +472,7 @@
 - [A new coordinator reported `healthy` beside unavailable ranges](bugs/new-term-reports-healthy.md)
 - [A new write was refused before a repeated token of its row](bugs/new-token-before-repeat-refused.md)
 - [`delete --all | tee log` did not ask](bugs/no-prompt-with-redirected-output.md)
+- [Node's fetch failed on a slow collector write](bugs/node-fetch-fails-on-continue.md)
 - [A binary key that a filter removed broke a scan of Google's Node client](bugs/node-scan-after-binary-key.md)
 - [A scan of Google's Node client that reached its timeout ended successfully with rows missing](bugs/node-scan-truncated-at-timeout.md)
 - [A scan of Google's Node client ended successfully with rows missing under memory pressure](bugs/node-scan-truncated.md)
@@ -464,8 +487,10 @@
 - [An outdated catalog started, and deleted the files of a table that it lacked](bugs/outdated-catalog-starts.md)
 - [A restore from an outdated copy could lose flushed writes, and report no loss](bugs/outdated-copy-hides-loss.md)
 - [A restore from an outdated copy lost a recovered server's writes, and reported no loss](bugs/outdated-copy-hides-recovered-server.md)
+- [A new coordinator could continue an eviction that had ended](bugs/outdated-eviction-restored.md)
 - [New segments skipped a readmitted DataNode](bugs/outdated-report-hides-readmitted-node.md)
 - [Concurrent exports of two backups of one name replaced each other](bugs/overlapping-backup-exports.md)
+- [Two overlapping repeats of one batch restored deleted rows](bugs/overlapping-repeats-restore-rows.md)
 - [A read of metrics that could never fit was repeated for 25 s](bugs/oversized-read-blocks-queries.md)
 - [Partitions or unrelated kills closed a healthy range until an operator acted](bugs/partitions-isolate-range.md)
 - [A past pause of the NameNode kept a cut-off coordinator active](bugs/past-stall-delays-yield.md)
@@ -493,6 +518,7 @@
 - [`query` printed a `FLOAT32` with the digits of a `FLOAT64`](bugs/query-widens-float32.md)
 - [A server could confirm a call whose cancellation waited for a thread](bugs/queued-cancellation-confirmed.md)
 - [A new active NameNode counts healthy DataNodes as dead](bugs/queued-heartbeats-count-as-dead-datanodes.md)
+- [Concurrent oversized reads of metrics were repeated for 25 s](bugs/queued-reads-block-oversized-read.md)
 - [A broken rack link left a NameNode with two DataNodes active](bugs/rack-link-keeps-unusable-namenode.md)
 - [The loss of one rack left one replica of some files](bugs/rack-loss-leaves-one-replica.md)
 - [A partition between two racks caused no verdict](bugs/rack-partition-without-verdict.md)
@@ -527,9 +553,6 @@
 - [`catalog restore` did not keep a partly unreadable log](bugs/restore-drops-unreadable-log.md)
 - [A restored table lost its version limits](bugs/restore-drops-version-limit.md)
 - [A restore after an old NameNode disk used up all family ids](bugs/restore-exhausts-family-ids.md)
-- [Two sites gave one family ID to different families](bugs/forced-promotions-use-family-ids.md)
-- [Two overlapping repeats of one batch restored deleted rows](bugs/overlapping-repeats-restore-rows.md)
-- [A sum of doubles that overflowed stopped a rollup](bugs/float-overflow-stops-rollup.md)
 - [`catalog restore` lost the writes of a range that had just been assigned](bugs/restore-loses-assigned-range.md)
 - [`catalog restore` lost a confirmed family and its writes, and reported no loss](bugs/restore-loses-family-unlisted.md)
 - [`catalog restore` reported `keeps_all_edits: true` although files had no replica](bugs/restore-report-omits-unreadable-files.md)
@@ -549,12 +572,14 @@
 - [A DataNode at the former address of another reported that node's replicas as lost](bugs/reused-datanode-address.md)
 - [Reversed scans of a recovered range stalled reads of healthy ranges](bugs/reversed-read-of-standby-run.md)
 - [A rolled-back DataNode at the address of another reported that node's replicas as lost](bugs/rolled-back-datanode-at-other-address.md)
+- [`rolling restart` accepted a standby coordinator that reached no DataNode](bugs/rolling-accepts-standby-without-datanodes.md)
 - [`rolling restart` stopped the last usable coordinator](bugs/rolling-accepts-unusable-standby.md)
 - [`rolling restart` stopped one of the last three writable DataNodes](bugs/rolling-counts-full-datanode.md)
 - [A failed server step blocked every repeat of `rolling restart`](bugs/rolling-repeat-blocked-by-drain.md)
 - [A rollup's checkpoints outlived its summaries](bugs/rollup-checkpoint-outlives-summaries.md)
 - [A rollup failed for good if many groups shared one key prefix](bugs/rollup-fails-for-many-groups.md)
 - [A new rollup ignored a max-age inside an earlier union](bugs/rollup-ignores-earlier-union-rule.md)
+- [A rollup omitted rows whose keys were near the limit](bugs/rollup-omits-long-keys.md)
 - [`rollup status --wait` returned before a chain was current](bugs/rollup-wait-ignores-source.md)
 - [`rollup status --wait` used the caller's clock](bugs/rollup-wait-uses-client-clock.md)
 - [The root indexes and key samples of files with long keys had no limit](bugs/root-indexes-exceed-heap.md)
@@ -610,6 +635,7 @@
 - [A standby's short log stall makes a recovery cold](bugs/stalled-standby-splits-whole-log.md)
 - [A standby NameNode applied edits that were never committed](bugs/standby-applies-uncommitted-edits.md)
 - [The status page showed the answer to another query, and an outdated verdict](bugs/status-page-answers-other-query.md)
+- [The status page hid new recoveries, and contradicted itself](bugs/status-page-hides-recoveries.md)
 - [A stock HDFS was a documented deployment, and could lose writes and miss the heal limit](bugs/stock-hdfs.md)
 - [The JournalNodes refused the journal of a stock HDFS](bugs/stock-journal-id-refused.md)
 - [`export` and `stop` after an interrupted rejoin lost acknowledged writes](bugs/stopped-rejoin-loses-writes.md)
@@ -650,16 +676,17 @@
 - [Several steps of recovery and flush trusted their input, or had no bound](bugs/unverified-recovery-steps.md)
 - [A cluster of 97f906be with `log.use-segments` did not start after the upgrade](bugs/upgrade-refuses-use-segments.md)
 - [After one large append, a range refused new writes whose tokens were within the window](bugs/valid-token-refused.md)
+- [The verdict alternated between `down` and `critical` during one outage](bugs/verdict-flaps-between-elections.md)
 - [Verdict queries kept a cluster from returning after a power loss](bugs/verdict-queries-saturate-coordinator.md)
 - [`replication verify` succeeded with undecided rows](bugs/verify-succeeds-with-undecided-rows.md)
 - [`replication verify` reported lagging rows as different](bugs/verify-trusts-clocks.md)
 - [Cluster version 5 had two meanings](bugs/version-5-had-two-meanings.md)
 - [Conditional writes that waited for a flush made a server refuse reads](bugs/waiting-writes-refuse-reads.md)
 - [The recovery warm-up exhausted the heap after plain writes of rows with long keys](bugs/warm-up-heap-exhaustion.md)
+- [Prometheus got no answer for one series of a wide row](bugs/wide-metrics-row-fails-read.md)
 - [A write got its error well before its deadline](bugs/write-fails-before-deadline.md)
 - [A write that `FroeClient.close` had failed could erase a later write](bugs/write-follows-client-close.md)
 - [A write of one of Google's clients can follow its own retry by less than a second](bugs/write-follows-closed-connection.md)
 - [Writes were lost after a NameNode had accepted an old disk](bugs/writers-outlive-namenode-restore.md)
 - [A server with a wrong clock failed every write that it forwarded](bugs/wrong-clock-forwarder-stays-ready.md)
-- [Wrong clocks on most servers deleted cells early](bugs/wrong-clocks-on-most-servers.md)
 - [Commands exited with 0 although they failed or changed nothing](bugs/wrong-exit-codes.md)
