@@ -28,7 +28,7 @@ The simulation found each of these.
 
 ## Measurement
 
-[Performance](../../docs/performance.md#change-streams) has the one run. Its delays are near the poll interval of 20 ms.
+[The journal](../measurements/figures-development.md#change-streams-before-4fca32fc) has the one run. Its delays are near the poll interval of 20 ms.
 
 ## Limits
 

@@ -55,7 +55,7 @@ They reach 2.1 and 2.5 times HBase's rate. In one run of `d48f1c69` on two cores
 
 ## Beside bulk work
 
-Long reads, flushes and large writes [yield their processor](read-path.md#bulk-work) every 0.1 ms. That gain was not measured alone. On four saturated cores, the p99 of small requests still rose [by 2 to 20 times](../measurements/figures-development.md#requests-beside-bulk-work). [On 16 cores](../../docs/performance.md#requests-beside-bulk-work), 13 of 18 cases meet the target.
+Long reads, flushes and large writes [yield their processor](read-path.md#bulk-work) every 0.1 ms. That gain was not measured alone. On four saturated cores, the p99 of small requests still rose [by 2 to 20 times](../measurements/figures-development.md#requests-beside-bulk-work). [On 16 cores](../measurements/figures-development.md#requests-beside-bulk-work-before-4fca32fc), 13 of 18 cases meet the target.
 
 - Reads miss it only in the round whose idle p99 was 1.1 ms. Beside queries and scans they stay at 3.6 to 5.8 ms, with a median of 0.4 to 0.6.
 - Beside a backfill, the median write doubles too, from 2.0-2.7 to 4.8-6.0 ms. Both share one log, so a small write waits for the sync of the large ones. A second log is not built.

@@ -63,6 +63,6 @@ These average 5.8 KB. Three servers and four DataNodes with the log service shar
 | Netty chains a large read to an incomplete frame, instead of copying it | 2 to 3% of the servers' samples |
 | **The benchmark's servers had run without epoll.** They inherit the class path of Google's client, and Netty refuses a native library that it finds twice. The check is now off | not measured. Earlier figures with `--google-client` probably have this fault |
 
-Together they are within the noise of the [comparison](../../docs/performance.md#large-values), where they gained 0 and 14%, and also pay for the fourth replica. A value is copied about 25 times on its way, and no copy has 2% of the servers' samples. HBase's client sends it straight to its owner, which has no standby.
+Together they are within the noise of the [comparison](../measurements/figures-development.md#large-values-before-4fca32fc), where they gained 0 and 14%, and also pay for the fourth replica. A value is copied about 25 times on its way, and no copy has 2% of the servers' samples. HBase's client sends it straight to its owner, which has no standby.
 
 CRC32C as the digest of large values would save another 4%. It was not built: a retry could then miss the digest that its first attempt stored before the upgrade.

@@ -44,7 +44,7 @@ Half of VictoriaMetrics' time is 21 ns for each value.
 
 ## On 504 million values
 
-[Three rounds on 8 cores](../../docs/performance.md#sql-queries) confirm these bounds. The hourly mean of day rows costs 40 to 51 ns for each value, against 34 to 44 in VictoriaMetrics and 37 to 46 in QuestDB. ReadRows was not measured at this size.
+[Three rounds on 8 cores](../measurements/figures-development.md#sql-queries-before-4fca32fc) confirm these bounds. The hourly mean of day rows costs 40 to 51 ns for each value, against 34 to 44 in VictoriaMetrics and 37 to 46 in QuestDB. ReadRows was not measured at this size.
 
 A query used only four cores. On 72 million values and 8 cores, `08af4c91` ran twice with each value of `query.pages-per-server`:
 

@@ -143,7 +143,7 @@ Flushes, compactions and those copying reads move consecutive small puts of one 
 
 ### Bulk work
 
-A pooled read, a flush or a compaction beyond 2,000 steps, and a pooled write beyond 32 KB, offers its processor to other threads about every 0.1 ms. It waits at most four times as long as it runs, so a saturated host cannot starve it. [Performance](../../docs/performance.md#requests-beside-bulk-work) has the effect.
+A pooled read, a flush or a compaction beyond 2,000 steps, and a pooled write beyond 32 KB, offers its processor to other threads about every 0.1 ms. It waits at most four times as long as it runs, so a saturated host cannot starve it. [The journal](../measurements/figures-development.md#requests-beside-bulk-work-before-4fca32fc) has the effect.
 
 ### Scans of runs
 

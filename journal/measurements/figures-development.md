@@ -1,6 +1,6 @@
 # Figures of development commits
 
-These are all one-machine figures up to `d48f1c69`, with their conditions. "Unreleased" is a commit between 0.1.0 and that one. [Performance](../../docs/performance.md) has the latest of each.
+These are all one-machine figures up to `d48f1c69`, with their conditions. "Unreleased" is a commit between 0.1.0 and that one. [The last section](#latest-figures-before-4fca32fc) has the latest figure of each load before `4fca32fc`, and [Performance](../../docs/performance.md) the current ones.
 
 These figures are from one machine; [Scaling](../../docs/scaling.md) has those from separate machines. Each table names its release. Figures of release 0.1.0 have not been measured since, and [the journal](figures-0.1.0-one-machine.md) has each of their runs and commits.
 
@@ -563,3 +563,295 @@ One run each, on three cores of a busy machine that also ran the client. Two ser
 |---|---|---|---|
 | Both NameNodes are killed for 608 s | 1ad3f15f; 3 GB | 3,750 writes/s for each server, and 15 reads/s, for 600 s | No request failed. The slowest write took 1.3 s in the client's first 30 s, and 0.26 s later. Each log grew by 830 MB before compression. Both servers kept their incarnations |
 | Power loss, and one of five DataNodes stays down; no log has a proven end | Shortly before 39b7708a; 1 GB | 675,000 writes for each server, which is 30 minutes of a tenth of 3,750 writes/s, sent in 253 s | The ranges were reassigned 5.6 s after the suspicion; that commit lacks 8 s of the [present wait](../../docs/internals/log.md#a-fence-without-a-seal). No write failed; at that rate, seven times the target's, some waited up to 4 s. The heaps held 64 MB at the end. The ranges served 1 s after the seal |
+
+## Latest figures before 4fca32fc
+
+These were on the Performance page until one commit's figures replaced them.
+
+Unless a section says otherwise:
+
+- An idle VM with 32 AMD EPYC cores, 128 GB and one disk ran the client, 6 servers and 6 DataNodes. CPU time counts the cluster with HDFS, and not the client.
+- A cell has three runs, or their range. Froe alternated with the peer or release beside it. HBase is [2.6.4, tuned](../../peer-hbase/README.md).
+- *Shared cores* means three to five Xeon cores of a busy host, for the cluster and its client. Differences below 30% mean little there.
+- The benchmarks check all answers and acknowledged writes. **Missed targets are bold.**
+
+### Heal time, before 4fca32fc
+
+`bench recovery` kills a server that holds 42 million unflushed writes (6.8 GB in 30 files and 200 ranges), under 100,000 writes/s and 5,000 reads/s. The heal ends when every range has returned a row of the backlog and acknowledged a write. It is a fresh cluster's first recovery. The command sets `log.file-size=224MB`, and turns off the balancer and range splits.
+
+```sh
+bin/froe bench recovery --survivor-writes 2000000 --before 5s --after 2s --skip-flush
+bin/froe bench recovery --system hbase --victim-memory 24GB --memory 10GB --timeout 180s
+```
+
+| | Froe, `fd9e2d0e` | HBase | Target |
+|---|---|---|---|
+| Heal, s | **0.65; 0.87; 0.67** | 36 to 42 | 0.5 |
+| Log sealed; ranges reassigned, s | 0.11 to 0.24; 0.34 to 0.44 | | |
+| Healthy ranges: longest gap in writes, ms | 44 to 69 | | |
+
+HBase was measured on another VM, beside release 0.1.0, and barely sustains this load. While a recovery lasts, it fills the machine and raises the healthy ranges' p99 by more than 3 times. [The journal](../decisions/heal-time.md) has the profile and the bounds.
+
+#### Racks, before 4fca32fc
+
+`bench rack` kills the servers and DataNodes of one of three racks: 20 of 60 servers, with 3.2 GB in about 400 log files. Each recovery takes 215 to 246 CPU s, or nearly all of the 32 cores.
+
+| `bench rack --before 6s --after 1s --skip-flush`, s | `fd9e2d0e` | Target |
+|---|---|---|
+| Logs sealed | 2.3; 3.2; 2.8 | |
+| Heal | **7.7; 7.9; 8.8** | 5 |
+| Healthy ranges: longest gap in writes | 0.9; 0.6; **1.1** | 1 |
+| Their slowest request | 3.3; 1.8; 4.2 | |
+
+`--namenode-delay 500ms` delays each NameNode response from a second before the fault, through a proxy. The heal time then counts the successive NameNode calls of a recovery. This form has ranges with files, ready standbys and 45 log files, and runs on four cores:
+
+```
+bin/froe bench rack --namenode-delay 500ms --servers 6 --ranges 120 --memory 700MB \
+  --flushed-writes 20000 --backlog-writes 300000 --survivor-writes 20000 \
+  --write-rate 2000 --read-rate 200 --set log.file-size=1MB --set log.max-files=100 \
+  --before 6s --after 5s --skip-flush
+```
+
+Three runs of `ea338f27` on ten cores healed in 1.8 to 5.0 s, against a target of 5 s, and fenced no healthy server. [The journal](rack-heal-on-400-servers.md#one-machine) has them, and newer times of smaller crashes.
+
+The next figures are single runs of six servers on shared cores, which each recovery saturated. Each lost server had 1 million unflushed writes. The targets are for separate machines. The journal has [the options](#racks), and [the timelines and bounds](../decisions/rack-failover.md).
+
+| Fault | Command | Commit | Heal; slowest healthy request, s | Target |
+|---|---|---|---|---|
+| A silent rack with the control roles | `rack --fault cut_off --with-control` | `bf901254` | **4.3; 0.44** | 3; 0.3 |
+| A rack crashes | `rack` | `452b3558` | **1.6**; 0.35 | 1 |
+| A host goes silent | `recovery --fault cut_off` | `bf901254` | **2.8**; 0.19 | 1.5 |
+| 4 of 8 servers crash, with 111 files | `split` | `bf901254` | 4.9; writes resume after **2.4** | Writes in 2 |
+
+#### Power loss, before 4fca32fc
+
+All hosts lose power under a light load, and one stays down. Seven hosts in network namespaces ran on shared cores, so the start of the processes takes most of the time. One run each. These commits lack 8 s of the [present wait before early writes](../../docs/internals/log.md#a-fence-without-a-seal).
+
+| JournalNodes; absent host | Commit | Until all ranges accept writes, s; target 60 |
+|---|---|---|
+| 3; one of four workers | `45cf68d5` | 46 from power-on |
+| 5; a worker with a JournalNode | `4912e805` | 54 from power-on |
+| 3; a control host | Before `45cf68d5` | 36 from the start of `admin declare-lost` |
+
+Without both NameNodes for 608 s, two servers took 3,750 writes/s each and served reads, and no request failed (`1ad3f15f`, one run on shared cores).
+
+### Writes, before 4fca32fc
+
+#### Small requests, before 4fca32fc
+
+`bench production` gives each server what it gets in a cluster of 400: 3,750 writes a second, in requests of two or three rows.
+
+```sh
+# The peer: --system hbase --set hbase.client.ipc.pool.size=4
+bin/froe bench write --memory 8GB --batch-size 15 --rate 22500 --warm-up 40s --duration 10s \
+  --then '--batch-size 1 --concurrency 1 --warm-up 4s --duration 5s'
+```
+
+An asterisk marks a run in which the VM's host withheld over 10% of its CPU time.
+
+| | Froe, `9cf0f3bd` | HBase | Target |
+|---|---|---|---|
+| CPU s per million writes | **160; 208\*; 193\*** | 324; 297; 323\* | A third of HBase's |
+| Batch p50, ms | **4.5; 5.4\*; 5.5\*** | 39; 22; 129\* | 4 |
+| Batch p99, ms | 7.9; **25\*; 13\*** | 76; 39; 268\* | 8 |
+| One write at a time: p50, ms | **1.14; 1.51\*; 1.47\*** | 2.21; 1.91; 4.5\* | 0.8 |
+
+A log sync took 0.8 to 1.1 ms. A lower `log.busy-sync-interval` trades CPU time for latency; [the journal](../decisions/small-requests.md) has the profile and the bounds.
+
+Beside a paused DataNode, the longest log write took 6, 15 and 9 ms, against a target of 20 (`bench log --logs 2 --rate 7500 --batch 3 --fault pause`, `9da74f74`).
+
+#### Large batches, before 4fca32fc
+
+```sh
+bin/froe bench write --set log.max-files=5 --concurrency 192 --warm-up 10s --duration 30s
+```
+
+| Batches of 1,000, with flushes | `9cf0f3bd` | Target |
+|---|---|---|
+| Million writes/s | 1.15; 0.86\*; 1.03\* | |
+| CPU s per million | **16.0; 16.5\*; 15.0\*** | 8 |
+
+HBase wrote 0.29 to 0.35 million/s at 52 to 59 CPU s per million, in batches of 6,000 and without flushes, [beside release 0.1.0](figures-0.1.0-one-machine.md). [The journal](../decisions/write-cost.md#the-peak-with-flushes) has the profile and the bound.
+
+#### Large values, before 4fca32fc
+
+Two rounds on shared cores, of a build just before `4eb16d82` and of `b8ddd782`, with `server.pre-touch=true`. [The journal](../decisions/mixed-sizes.md#values-of-8-bytes-to-1-mb) has the profile.
+
+```sh
+# The peer, in place of --google-client: the options above, and --set froe.bench.compression=ZSTD
+bin/froe bench write --servers 3 --datanodes 4 --memory 2GB --ranges 60 --devices 300000 --value-bytes 8 \
+  --max-value-bytes 1048576 --batch-size 100 --rate 2500 --warm-up 38s --duration 2s --google-client \
+  --then '--batch-size 100 --concurrency 24 --warm-up 3s --duration 6s --google-client'
+```
+
+| 8 bytes to 1 MB | Froe | HBase | Ratio |
+|---|---|---|---|
+| Writes/s | 15,853; 19,349 | 10,835; 15,687 | 1.5; 1.2 |
+| CPU s per million | 217; 171 | 266; 188 | **1.2; 1.1**. Target 1.5 |
+
+#### Busy rows, before 4fca32fc
+
+The same builds and cores, with 16 calls in flight, from [the predecessor](../decisions/busy-rows.md#results) of `bench busy-rows`. Each cell has the rate in 1,000 rows/s, and its ratio to `6caa28a3`, which does not check late requests. The target is 1.5.
+
+| | Alone | Beside a client with a round trip of 40 ms |
+|---|---|---|
+| 50 rollup rows | 121; 126 (1.62; **1.14**) | 132; 149 (1.78; **1.46**) |
+| One counter | 16.0; 18.6 (3.8; 3.1) | 8.5; 15.9 (2.0; 1.7) |
+| Skewed day rows | 46; 53 (2.3; **1.03**) | 52; 94 (**1.35; 1.48**) |
+
+### SQL queries, before 4fca32fc
+
+`bench query` loads a day of ten metrics from 35,000 devices (504 million values), and runs 13 kinds of [query](../../docs/sql.md) from TSBS's two sets, one at a time, beside 100,000 values/s. Froe's samples are 5% late and 1% repeated, with three hours unflushed. The peers get each sample once and on time, and have no result cache.
+
+Froe is `d48f1c69`, with one server. Each system and its client had 8 cores of the VM. Froe's two schemas ran at the same time, in turn with the two peers, for three rounds on the same data.
+
+```sh
+# Also --targets sample; victoriametrics with --victoriametrics PROGRAM; questdb with --questdb-jar JAR
+taskset -c 0-7 bin/froe bench query --targets day --states ingest --query-duration 1s --keep-history --seed 994029469
+```
+
+| p50, ms | Day rows | Sample rows | VictoriaMetrics 1.79.5 | QuestDB 9.3.4 |
+|---|---|---|---|---|
+| One device's hour | 1.7-1.9 | 1.5-2.2 | 0.7 | 1.2-1.4 |
+| One device's day in buckets; target 2 | **2.0-2.5** | **2.4-4.0** | 0.8-1.0 | 3.0-3.2 |
+| Its p99; target 20 | 7.0-7.2 | 8.2-11 | 2.0-3.5 | 8.9-10 |
+| 8 devices, 5 metrics | 3.9-4.9 | 5.1-7.0 | 3.5-5.2 | 10-11 |
+| Hourly mean of the fleet | 519-646 | 2,048-2,201 | 356-466 | 240-288 |
+| Its CPU time | 2,003-2,563 | 8,113-9,016 | 1,710-2,203 | 1,850-2,320 |
+| Hourly mean of each site | 485-565 | 2,155-2,553 | 369-527 | 422-442 |
+| Filtered product of two metrics, by site | 598-692 | 1,198-1,389 | 1,104-1,384 | 33-38 |
+| Five hourly means of each device | 2,638-2,925 | 3,832-4,582 | 2,465-2,790 | 1,480-2,197 |
+| Top 10 devices | 491-544 | 2,100-2,577 | 379-458 | 142-209 |
+| Samples above a threshold | 436-455 | 1,616-1,921 | 602-700 | 81-109 |
+| 10-minute means above a threshold | 1,011-1,138 | 1,802-1,914 | 226-266 | 395-615 |
+| The last 5 minutes | 94-107 | 458-491 | 77-104 | 4.9-6.7 |
+| The latest value of each device | 185-217 | 836-914 | 425-469 | 11-16 |
+| Low batteries in the last 15 minutes | 134-147 | 492-514 | 138-174 | 4.7-6.9 |
+
+The target for the ten fleet queries is half of VictoriaMetrics' time, and for aggregates QuestDB's. **Only the latest value, with day rows, meets it in every round.** A query reads `query.pages-per-server` ranges at once, so it used four of the eight cores; a value of 8 halved the hourly mean's time on less data. [The journal](../decisions/query-speed.md) has the profiles and the bounds.
+
+On 43 million values and shared cores, the hourly mean took 85 ms on `3f59df50`, and 618 ms through ReadRows on `6d95c1a5` (`--read-rows --launcher`): **7 times** as long, against a target of 30.
+
+### Telemetry, before 4fca32fc
+
+`bench telemetry` writes samples of ten 8-byte metrics from skewed devices. A compacted value takes 1.05 bytes with a row for each sample, and 2.15 with a row for each day. HBase, with FAST_DIFF and Zstandard, needs 5.83 and 7.39 ([one earlier run](#telemetry)).
+
+#### Dashboard reads, before 4fca32fc
+
+One run of each system on shared cores, beside 200,000 values/s. Froe is `de8d19f0`. [The journal](../decisions/dashboard-reads.md) has the changes and the bound.
+
+```sh
+bin/froe bench telemetry --servers 2 --datanodes 3 --memory 3GB --ranges 8 --max-age 15s --duration 15s \
+  --query-duration 5s --history-devices 400 --threads 2 --rate 200000 --set flush.size=32MB
+```
+
+| Queries/s | Froe | HBase | Ratio; target 3 |
+|---|---|---|---|
+| Expiring table: latest sample | 21,372 | 2,454 | 8.7 |
+| A row for each sample: latest | 40,530 | 4,452 | 9.1 |
+| Last hour | 7,245 | 2,866 | **2.5** |
+| Last hour of 500 devices | 21 | 10 | **2.1** |
+| A row for each day: latest | 14,321 | 1,979 | 7.2 |
+| Last hour | 7,780 | 1,432 | 5.4 |
+| Last hour of 500 devices | 33 | 5 | 6.6 |
+
+#### Requests beside bulk work, before 4fca32fc
+
+`08af4c91` on 16 cores of the VM, with `bench query` on the others; three rounds in one cluster. The target is at most twice the round's p99 beside nothing. [The journal](../decisions/dashboard-reads.md#beside-bulk-work) has the bound.
+
+```sh
+bin/froe bench interference --servers 1 --datanodes 3 --memory 6GB --ranges 8 --history-devices 400 \
+  --duration 4s --rounds 3 --set server.pre-touch=true
+```
+
+| Beside | Its million values/s | Write p99, ms | Read p99, ms |
+|---|---|---|---|
+| Nothing | | 9.9; 8.9; 6.6 | 3.9; 3.4; 1.1 |
+| Fleet queries | 230 to 295 | 12; 9.8; 9.3 | 5.8; 3.8; **4.8** |
+| Scans | 16 to 18 | 8.3; 8.1; 6.7 | 4.5; 4.5; **3.6** |
+| A backfill | 4.2 to 5.0 | 15; **38; 26** | 4.9; 5.3; **16** |
+
+### Collected metrics, before 4fca32fc
+
+`bench metrics` writes an hour of 50,000 series, with 5% of the reports late and 1% repeated, and reads devices back by a label. A `tsbs` device has 100 series, and a `node` device those of a Prometheus node exporter. The peer is three instances of VictoriaMetrics 1.79.5, each of which gets every sample and acknowledges it without an fsync.
+
+```sh
+options=(--series 50000 --reads 40 --connections 8)
+bin/froe bench metrics "${options[@]}" --servers 3 --datanodes 4 --memory 6GB --ranges 24 --rounds 2 --froe-client
+bin/froe bench metrics "${options[@]}" --workloads tsbs --protocols line --peer-endpoints A,B,C --peer-pids X,Y,Z
+```
+
+Froe is `38711dd4`, in its second round; an asterisk marks the first, which includes compilation. Remote write has since become about 0.2 to 0.4 µs cheaper [to parse](../decisions/metrics-tables.md#profile).
+
+| | `tsbs`, line protocol | `tsbs`, remote write | `node`, line protocol | `node`, remote write | Target |
+|---|---|---|---|---|---|
+| CPU µs for each value | **4.3-4.4** | **4.9-5.2** | **3.7-5.0** | **4.8-4.9\*** | |
+| The same values through `froe-client` | 2.3-2.4 | 2.3-2.4 | 2.2-2.3\* | 2.2-2.3\* | 1.5 times |
+| VictoriaMetrics | 5.2-5.7 | 9.0-9.2 | 5.3-5.6 | 5.5-6.5 | Half |
+| Bytes for each compacted value, with the index | 0.43 | 0.43 | 0.50 | 0.50 | |
+| VictoriaMetrics | 1.02-2.66 | 1.15-1.17 | 0.86-0.89 | 0.88 | Fewer |
+| A device's last hour: p99 of 40 reads, ms | 9-13 | 10-12 | 101-135 | 106-129\* | |
+| VictoriaMetrics | 7-17 | 9-14 | 37-49 | 39-47 | |
+
+Among 10 million series (`--series 20000 --idle-series 10000000 --reads 1000`), a `tsbs` device's last hour had a p50 of 5.9 ms and a p99 of 16 ms, against a target of 20. That is one run of `08af4c91`, on 16 cores.
+
+### Change streams, before 4fca32fc
+
+`bench changes --servers 3 --datanodes 3 --memory 2GB --ranges 24 --skew zipf --warm-up 12s --duration 8s` writes at half of its peak, while one reader follows all ranges. In one run of `040e1083` on shared cores, at 9,600 writes/s, a change reached the reader after 8 ms (p50) and 25 ms (p99). Catch-up from files ran at 6.6 times the peak of writes.
+
+Without a reader, a stream [added 15% and **40%**](#cost-of-a-change-stream) to a write's CPU time, against a target of 25% (`fb8be8b4`, shared cores; the second run beside a build).
+
+### Replication, before 4fca32fc
+
+The lag is the time from an acknowledgment until a read at the replica returns the row. The round trip is 80 ms.
+
+```sh
+# The baseline: --no-replica
+bin/froe bench replication --servers 3 --datanodes 4 --memory 8GB --ranges 120 --rate 200000 \
+  --warm-up 12s --duration 15s --steady-only
+```
+
+| 200,000 writes/s, `fa080f6e` | With a replica | Without | Target |
+|---|---|---|---|
+| Lag p99, s | 0.27; 0.26; 0.26 | | 1 |
+| The primary's CPU s per million writes | 23.8; **21.4; 21.4** | 21.6; 16.5; 16.4 | 25% more |
+
+Faults and HBase were measured at a tenth of that rate, on shared cores with only the C1 compiler: one run each of `2c9d158b` and `e4905fe9`. The journal has [the command](#replication).
+
+| | Froe | HBase | Target |
+|---|---|---|---|
+| Lag p99, s | 0.26; 0.25 | 8.4 | Half of HBase's |
+| CPU s per million writes: primary; replica | **40.8; 43.3** | 59.9; 67.1 | Half of HBase's |
+| Lag p99 through a server's crash at the primary, s | 1.5; 1.3 | | 5 |
+| The same at the replica | **6.3**; 0.6 | | 5 |
+| Longest write through the crash at the primary, s | **1.2; 1.1** | | 0.5, as without a replica |
+| Catch-up after 60 s without the link, over the write rate | 6.6; 10.6 | | 3, after 5 minutes |
+| Pause of writes in a planned switch, s | 0.8; 0.5 | | 2 |
+| Forced switch, s | 0.3; 0.2 | | 10 |
+
+After 5 minutes without the link, the replica caught up at 7.0 times the write rate. That is [one run](../decisions/replication.md#five-minutes-without-the-link) of `f350ce6b` at 10,000 writes/s on three saturated cores, in which the lag's p99 was **1.3 s** and a planned switch paused writes for **4.7 s**. The journal has [the bounds of the missed targets](../decisions/replication.md#missed-targets).
+
+### Rollups, before 4fca32fc
+
+`bench rollup --servers 2 --datanodes 3 --ranges 1 --memory 2GB` writes 20,000 samples a second to 667 skewed devices, in turn with and without a rollup of 30 s. These are three rounds of one run of `f1c5f52d`, on three shared cores. [The journal](../decisions/rollups.md#bounds) has the bounds, and the method of the last two rows.
+
+| | Measured | Target |
+|---|---|---|
+| From an interval's end; from a late sample, until the summaries are current | 4.5 to 5.6 s; 2.9 to 3.1 s | 10 s |
+| CPU for each write, over a plain table | **+18% and +36%**; −22% in the first round, while the cost still fell | 15% |
+| A year of one device's metric, hourly: one family; all six | 5.4 ms; **24.7 ms** | 10 ms |
+| Backfill | 34,000 summaries/s | |
+| From the end of an hour with 35 million values | 8.0, 9.1 and **12.4 s** | 10 s |
+| The same through a rollup of a minute, one run | 9.0 s | 10 s |
+
+## Further results of 4fca32fc
+
+These are from the runs on the [Performance](../../docs/performance.md) page.
+
+- `bench rack`: the timeline's step "suspected and fenced" came after 4.16, 0.16 and 4.26 s. The heals took 231, 288 and 327 CPU s.
+- `bench metrics`, in its first round, which includes compilation: 7.9 to 8.4 CPU µs per value for line protocol, 6.3 to 7.4 for remote write, and 3.0 through `froe-client`.
+- `bench rollup`: a write took 80.2, 64.5 and 45.9 CPU µs in a plain table, so the cost still fell in the last round. A change stream alone added 12%, 7% and 21%.
+
+### A rack's crash with Google's client
+
+One run of `timeout -k 10 480 bin/froe bench rack --before 6s --after 1s --skip-flush --google-client` printed no result and no check. The load started at 143.5 s, and the rack was killed at 171.0 s. The only later line, at 212.7 s, was `Recovering: 1 of 1 split tasks finished, 200 of 200 ranges serve`; the rack had 4,000 ranges in the other runs. The benchmark's own `--timeout` of 120 s printed no error. The process outlived SIGTERM by 10 s, and was killed. The run used 25 of the 32 cores on average. No thread dump was taken, and the cause is unknown.

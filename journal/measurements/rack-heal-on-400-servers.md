@@ -84,7 +84,7 @@ During the last scans, the second control host lost half of its processors' time
 
 | | `0a955337` | `ea338f27` |
 |---|---|---|
-| A rack crashes, with [NameNode responses of 500 ms](../../docs/performance.md#racks), s | 11.3; 60.3; 66.5 | 4.34; 1.77; 5.00 |
+| A rack crashes, with [NameNode responses of 500 ms](figures-development.md#racks-before-4fca32fc), s | 11.3; 60.3; 66.5 | 4.34; 1.77; 5.00 |
 | A rack crashes, with HA, s | 1.03; 1.08; 1.24 | 0.77; 0.86; 0.86 |
 | Single writes, CPU s per million | 272; 214; 326 | 235; 275; 271 |
 | Batches of 1,000, thousand writes/s | 472; 496; 389 | 510; 415; 431 |
