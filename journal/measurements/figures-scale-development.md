@@ -177,3 +177,15 @@ This is one run of `d48f1c69`. The cluster and the client shared **seven cores o
 - **At 90% of the peak,** 88,200 of 98,000 rows/s on the seven cores, no node was fenced or evicted in 20 minutes. That run had `--max-age 1m`. In its first three minutes 39,000 writes failed, and in the last one 5,700, while a build and a simulation shared the cores.
 
 [The journal](sustained-load.md) has each minute, and where the CPU time goes.
+
+## Sizing for 2 PB (extrapolated)
+
+No run has stored this much. The figures are for 400 servers.
+
+| Resource | Need |
+|---|---|
+| Ranges | A million of 2 GB; 2,500 ranges, about 40,000 files and 5 TB on each server |
+| `server.memory` | 12 GB, of which indexes take up to 1.1 GB, open files 0.5 GB and routes 0.2 GB |
+| `coordinator.memory` | 4 GB held a million ranges with 2 million file references. By the 8 million that 4 GB held with 800,000 ranges, 16 million need 8 GB or more |
+| Processors | Measured: 0.8 cores for each server, with its DataNode, before flushes. [The sustained load](figures-scale-development.md#sustained-load-measured) has them |
+| NameNode | 16 million files, each of one or more blocks; not measured. A backlog of 6 GB fills in about 15 minutes, so a million ranges flush 1,100 files a second. That is **more than the measured rate**, before compactions |
