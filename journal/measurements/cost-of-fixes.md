@@ -37,3 +37,24 @@ Not measured: the NameNode's peak rate of edits with its commit record, the fix 
 | Top ten devices, p50 ms | 52; 51; 58 | **70; 70; 59** |
 
 Those two aggregates became up to a third slower, probably through [exact sums](../bugs/float-sum-cancels.md); we did not time that change alone. The other rows show no difference beyond the noise.
+
+## From b9cb9ce3 to 8620dd50
+
+The two commits ran alternately, three times each, on the same kind of VM. The commands for racks and writes ran at once, on 10 and 12 cores, and then this one alone on all 32. The host delayed the earlier commit's first run by 10 CPU s, and each other run by about 3 or less.
+
+```sh
+bin/froe bench metrics --series 20000 --reads 40 --connections 8 --servers 3 --datanodes 4 --memory 2GB --ranges 24 \
+  --workloads tsbs --protocols line
+```
+
+| | `b9cb9ce3` | `8620dd50` |
+|---|---|---|
+| Heal of a rack with HA, s | 1.42; 1.49; 1.47 | 1.75; 1.13; 1.49 |
+| Single writes, CPU s per million | 250; 225; 208 | 229; 209; 231 |
+| Single writes, thousand writes/s | 12.6; 12.3; 12.4 | **11.6; 11.7; 12.1** |
+| Single writes, p50 ms | 1.91; 2.05; 2.03 | **2.27; 2.32; 2.12** |
+| Batches of 1,000, thousand writes/s | 439; 464; 563 | 519; 572; 573 |
+| Line protocol, CPU µs per value | 5.43; 5.89; 5.15 | 5.39; 5.53; 5.27 |
+| A device's last hour, p50 ms | 9.3; 9.6; 8.3 | 8.0; 8.5; 8.6 |
+
+Single writes were slower in all three pairs: the median rate fell by 6%, and the median p50 rose by 0.24 ms. We did not look for the cause. In the other rows the two commits' ranges overlap. No run of `bench rack` or `bench write` lost a write.

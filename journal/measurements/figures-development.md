@@ -854,4 +854,18 @@ These are from the runs on the [Performance](../../docs/performance.md) page.
 
 ### A rack's crash with Google's client
 
-One run of `timeout -k 10 480 bin/froe bench rack --before 6s --after 1s --skip-flush --google-client` printed no result and no check. The load started at 143.5 s, and the rack was killed at 171.0 s. The only later line, at 212.7 s, was `Recovering: 1 of 1 split tasks finished, 200 of 200 ranges serve`; the rack had 4,000 ranges in the other runs. The benchmark's own `--timeout` of 120 s printed no error. The process outlived SIGTERM by 10 s, and was killed. The run used 25 of the 32 cores on average. No thread dump was taken, and the cause is unknown.
+One run of `timeout -k 10 480 bin/froe bench rack --before 6s --after 1s --skip-flush --google-client` printed no result and no check. The load started at 143.5 s, and the rack was killed at 171.0 s. The only later line, at 212.7 s, was `Recovering: 1 of 1 split tasks finished, 200 of 200 ranges serve`; the rack had 4,000 ranges in the other runs. The benchmark's own `--timeout` of 120 s printed no error. The process outlived SIGTERM by 10 s, and was killed. The run used 25 of the 32 cores on average. No thread dump was taken.
+
+Two runs of `8620dd50` on 32 cores show that **the cluster heals, and the benchmark's JVM is stuck in garbage collection**. They added `-XX:-PerfDisableSharedMem` and `-Xlog:gc` to `FROE_JAVA_OPTIONS`, and we killed them 101 and 68 s after the crash. The first run's `admin status` called a wrong port, so the cluster's state is from the second.
+
+| Source | Run | Observation |
+|---|---|---|
+| `admin status`, 25 and 62 s after the crash | 2 | 12,000 of 12,000 ranges serve, and no recovery is active. The verdict is `degraded`, for the killed nodes and, at 62 s, for 28 files that lacked a replica |
+| The coordinator's log | 2 | The last failed server's log was retired after 43.7 s |
+| `count --limit 100000`, through the server that Google's client calls | 2 | It succeeded, a minute after the crash |
+| `jstat -gcutil` of the benchmark, after 60 s | Both | The old generation is 100% full, and full collections take 9.5 of 10 s in the first run, and all of 5 s in the second |
+| The benchmark's GC log | Both | Full collections start about 20 s after the crash, and later free nothing: `3549M->3549M(3710M)`. The heap keeps its initial size. The first run's `jstat -gccapacity` gave a maximum of 31 GiB |
+| Class histogram | 1 | 254,000 gRPC calls, with as many retrying futures of Google's client |
+| Thread dump | 1 | No deadlock among 1,311 threads, 1,053 of them gRPC's executors. The main thread waits in `FroeDriver.findRecovery`, under `FaultInjector.waitForHeal`, which checks `--timeout` only between such calls |
+
+The likely causes, neither tested: `bin/froe` gives benchmarks `-XX:-UseAdaptiveSizePolicy`, so the heap does not grow; and without `--max-waiting`, neither the load nor the probes of 4,000 ranges limit their unanswered requests. The heal time that Google's client sees remains unmeasured.
