@@ -227,6 +227,7 @@
 - [On a slow link, one client's writes deferred each other](bugs/slow-link-defers-own-writes.md)
 - [A timeout of a dependent stage dropped a page of changes or rows](bugs/stage-timeout-drops-changes.md)
 - [A takeover hid a replica deficit until the first scan (partly open)](bugs/takeover-hides-replica-deficit.md)
+- [With tiny pages, a change reader did not catch up within a minute](bugs/tiny-pages-delay-change-reader.md)
 - [Two empty JournalNodes copied a lagging third, and HDFS rolled back](bugs/two-empty-journals-roll-back.md)
 - [A new write with an unstamped API token waits for the seal](bugs/unstamped-token-waits-for-seal.md)
 - [After an upgrade with one DataNode lost, the cluster waited and named no remedy](bugs/upgrade-needs-every-datanode.md)

@@ -36,3 +36,19 @@ On `74eb29bb`, `bin/froe simulate --seed 93000000` passed 20,000 seeds.
 | The same: a lost rack, split cold, while a worker is paused, the coordinator fails over and a fenced server resumes | The same | 637 log files; 41,000 requests | 0 | 21 s |
 
 The whole outage after a stop of all processes was up to 85 s in those chaos runs.
+
+## Runs of 6f2306fa
+
+No run below lost an acknowledged write, applied one twice or returned a wrong value. Each ran once, with new seeds, beside other clusters on one overloaded 32-core VM. The journal has [longer runs on earlier commits](figures-fault-tests.md).
+
+| Test | Commit | Size | Failures | Longest heal |
+|---|---|---|---|---|
+| `bin/froe simulate --seed 130000000` | `6f2306fa` | 14,000 seeds | 1, [a refused query](../../docs/known-issues.md#availability) | under 60 s |
+| `bin/froe chaos --ha --duration 20m` | `6f2306fa` | 58 faults; 1.3 million writes | 0 | 20 s |
+| An [independent recorder and checker](independent-check.md#check-of-rack-failures-power-loss-and-control-outages), with HA and five workers | `6f2306fa` | 49 faults; 261,000 requests | 0 | 20 s from a repair |
+| The same: a lost rack, split cold, while a worker is paused, the coordinator fails over and a fenced server resumes | `6f2306fa` | 649 log files; 26,000 requests | 0 | 19 s |
+| Seven site failures: a rack, two power losses, no NameNode, no ZooKeeper quorum, full disks, a full store | `ae8e7e86` or `d48f1c69`, with `4757cf1c` | 79,000 requests | 0 | 15 s for the rack; power losses need `declare-lost` |
+
+In chaos, the heal after a stop of all processes counts from their restart. The independent checker keeps the page cache through a power loss, so it would not notice a missing fsync.
+
+The rack had log files of 16 KB, and each server split at most 320 KB/s. A run with 1,127 files at half that rate needed 94 s.

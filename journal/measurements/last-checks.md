@@ -23,6 +23,23 @@ Independent testers, which were models, ran the unchanged programs as separate p
 
 No new tester ran 8620dd50 (the mounts), fee0d894 (the verdict's deficit), 60fd0093 or dcb980c1 (`import`).
 
+## The final code
+
+8620dd50 passed `.ci/run` alone. The following then ran once, all at the same time, with a load average of up to 280 on 32 cores.
+
+| Promise | Evidence |
+|---|---|
+| P1 | No acknowledged write was lost: 121,000 in the independent recorder's runs below, with two emptied DataNodes and two power losses that discarded unsynced writes, and 584,000 in chaos |
+| P2, P3 | The recorder found no violation in 244,000 requests, with registers, tokens and 334,000 acknowledged entries of batches with repeated rows. Nor did chaos |
+| P4 | One server's loss healed in 2.6 to 3.6 s, and the brief's case in 23 s. Healthy ranges paused for up to 7.2 s on those cores. Chaos had an outage of 59.8 s from a stop of all nodes, and its longest heal from a restart was 26 s |
+| P5 | None of 696 writes to servers that were declared dead was acknowledged |
+
+- The brief's case is scaled down to 3 of 9 servers, with 620 files and a throttled split. With the control roles in the lost rack, it healed in 56 s, without a violation.
+- The tester changed two of its checks before these runs: an immediate `UNAVAILABLE` of a starting server is counted and is no violation, and the brief's case allows 120 s.
+- The simulation ran 5,000 seeds from 420000000. Failures: 1, [a slow change reader](../../docs/known-issues.md#availability). An earlier, interrupted run had [a false alarm](../bugs/simulation-fences-all-servers-at-end.md).
+- Of 45 scripts of earlier losses and wrong answers, 44 passed. The other, for an outdated catalog, ended twice with an error of its own set-up, and passed in a third run. Eleven were adapted to segments or to the mirror's waits, and those were not shown to fail on the old code. Without Froe's interceptor, the cancelled bulk write of Google's Java client still erases later writes.
+- The data of all four releases opened whole. In a fresh clone, `bin/froe demo` passed, and `mvn verify` was stopped in `froe-testing`, without a failure until then.
+
 ## Leads
 
 Each was seen once, or only read.
